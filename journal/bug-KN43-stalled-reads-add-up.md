@@ -8,6 +8,6 @@ Reads through a relay stall one after another, and resume together. Their bursts
 
 **Cause.** Each stalled read may leave bytes that are already paced in the sender's socket.
 
-**Right.** The bound holds. No fix was tried.
+**Right.** The bound holds. Floors could wait for the receiver's room, as spare does, but that would slow a large floor on a long link. It was not tried.
 
-**No expected failure.** It needs a measurement of the bytes on a link over tenths of a second. That was not tried.
+**Expected failure.** `WindowTest.readsThatStallOneAfterAnotherLeaveNoMoreThanTheLinksBoundBehind`.

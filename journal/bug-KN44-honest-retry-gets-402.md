@@ -1,6 +1,6 @@
 # KN44. An honest retry of a broken read can get 402
 
-Status: open
+Status: fixed
 
 A query declares a file of 4 MB. Its read on an idle route breaks off after 1 MB, and it asks for the other 3 MB. The relay answers 402.
 
@@ -8,6 +8,10 @@ A query declares a file of 4 MB. Its read on an idle route breaks off after 1 MB
 
 **Cause.** Spare bytes can be megabytes ahead of the reader, and are not given back to the allowance.
 
-**Right.** An honest retry fits its allowance. No fix was tried.
+**Fix.** A relay remembers a query's last 16 reads. A range that begins within what one of them has sent, and goes on to its end, resumes it. If the version is the same, the repeated bytes are free, up to one allowance in all. The links then get one more allowance, as after a fault.
 
-**Expected failure.** `AllowanceAfterFaultsTest.theRestOfABrokenReadFitsItsAllowance` reproduces it on real relays in one process.
+**Wrong guesses.** That the relay sees a read break: a small one can lie whole in the sockets' buffers. And that it sees the break before the retry: one of twelve retries came first.
+
+**Cost.** A reader can have one allowance of the same bytes sent twice, unbilled.
+
+**Tests.** `AllowanceAfterFaultsTest.theRestOfABrokenReadFitsItsAllowance` and `resumingAgainAndAgainIsFreeOnlyUpToOneAllowance`.

@@ -8,6 +8,6 @@ The authority is replaced by the steps in docs/security.md. At the last one, wor
 
 **Cause.** That step closes every connection that began with an old certificate, which came with [W8](bug-W8-connections-outlive-a-revocation.md)'s fix. Only mesh connections are replaced before it.
 
-**Right.** Running work goes on. No fix was tried.
+**Right.** Running work goes on. TLS cannot give an open connection a new certificate, so each stop would have to resume its reads on a new one. That is the cure for [NEW122](bug-NEW122-burst-on-a-long-link.md) too. It was not built.
 
-**No expected failure.** It was not tried. The manual states the behaviour.
+**Expected failure.** `NewAuthorityTest`.

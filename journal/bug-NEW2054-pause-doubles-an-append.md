@@ -9,3 +9,4 @@ A tester that was a model found it on real processes. [KN10](bug-KN10-frozen-dri
 **Fix.** Only the lease's end takes back a promise. Once an executor has killed a task, no other starts under that lease, and the statement takes it for lost.
 
 **Tests.** `TaskWatchTest.aSlowAnswerTakesBackNoEarlierPromise` and `aTaskThatItsExecutorHasStoppedIsNotRunAgainThoughTheLeaseIsHeld`.
+The first case was run again on real processes, and each of five appends added its 100 rows once.

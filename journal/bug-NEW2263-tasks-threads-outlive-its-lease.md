@@ -7,3 +7,5 @@ A developer that was a model found it while fixing [NEW2055](bug-NEW2055-script-
 **Cause.** `TaskWatch` counts only the time of the task's own thread.
 
 **Right.** What a task has started ends with its lease. Java does not say which task a thread works for: a pool that one task starts may serve others.
+
+**Expected failure.** `TaskWatchTest.aThreadThatATaskHasStartedIsStoppedWithItsLease`.

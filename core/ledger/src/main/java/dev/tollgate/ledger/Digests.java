@@ -60,9 +60,13 @@ final class Digests {
                 lease.pinnedMs(),
                 ofClaims(lease.onShares()),
                 ofResumption(lease.resumption()),
-                transfer == null
-                        ? 0
-                        : of(transfer.microUsd(), transfer.fromMs(), transfer.fromDateMs(), transfer.lengthMs()));
+                transfer == null ? 0 : ofTransfer(transfer));
+    }
+
+    private static long ofTransfer(Transfer transfer) {
+        long own = of(transfer.microUsd(), transfer.fromMs(), transfer.fromDateMs(), transfer.lengthMs());
+        Transfer.Line line = transfer.line();
+        return line == null ? own : of(own, line.first().hashCode(), line.billedMicroUsd());
     }
 
     static long ofTerms(Terms terms) {

@@ -157,7 +157,8 @@ final class Leases {
         Lease.Resumed resumed = last == null
                 ? null
                 : new Lease.Resumed(last.holder(), Math.max(0, last.aloneAtMs() - clockMs) / 1000.0);
-        return new Lease(Lease.State.HELD, safeMs / 1000.0, List.of(), resumed);
+        Transfer.Line line = held.transfer == null ? null : held.transfer.line();
+        return new Lease(Lease.State.HELD, safeMs / 1000.0, List.of(), resumed, line == null ? null : line.view());
     }
 
     List<Snapshot.HeldLease> stored() {

@@ -137,6 +137,13 @@ final class QueryManager {
                     old == null || paid == 0 ? null : old.transfer,
                     leases.clockMs(),
                     events.timeMs());
+            if (paid > 0
+                    && held.transfer != null
+                    && old != null
+                    && accounts.estate().has(Capability.BILLED_LINES)) {
+                held.transfer =
+                        held.transfer.after(old.id, requireNonNull(old.transfer), held.transfer.microUsd() - paid);
+            }
             held.run = new Run(
                     query.tenant(),
                     tenant.value(query),

@@ -1,5 +1,8 @@
 package dev.tollgate.ledger;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import org.jspecify.annotations.Nullable;
@@ -10,10 +13,27 @@ import org.jspecify.annotations.Nullable;
  *
  * @param microUsd all of it is paid, by this query or by those that it replaced
  * @param fromMs in lease time
+ * @param line null if this query paid all of it
  */
-public record Transfer(long microUsd, long fromMs, long fromDateMs, long lengthMs) {
+public record Transfer(
+        long microUsd,
+        long fromMs,
+        long fromDateMs,
+        long lengthMs,
+        @Nullable Line line) {
+    /** The stored form of {@link Lease.Line}. */
+    public record Line(String first, long billedMicroUsd) {
+        Lease.Line view() {
+            return new Lease.Line(first, billedMicroUsd / 1e6);
+        }
+    }
+
     /** A replacement is planned, secured and proposed well within this. */
     private static final long OLDEST_PLAN_MS = 5000;
+
+    public Transfer(long microUsd, long fromMs, long fromDateMs, long lengthMs) {
+        this(microUsd, fromMs, fromDateMs, lengthMs, null);
+    }
 
     /** Null if it costs nothing. Until its holder has heard, the data may still move as fast as the replaced query's. */
     static @Nullable Transfer of(
@@ -30,7 +50,14 @@ public record Transfer(long microUsd, long fromMs, long fromDateMs, long lengthM
     Transfer atTheRateOf(Query query, long clockMs, long dateMs) {
         long ownMs = lengthMsOf(query);
         long passedMs = (long) Math.ceil(movedAt(clockMs, dateMs) * ownMs);
-        return ownMs == lengthMs ? this : new Transfer(microUsd, clockMs - passedMs, dateMs - passedMs, ownMs);
+        return ownMs == lengthMs ? this : new Transfer(microUsd, clockMs - passedMs, dateMs - passedMs, ownMs, line);
+    }
+
+    /** For a replacement that was billed only that much, since the old query had paid the rest. */
+    Transfer after(String oldId, Transfer old, long billedMicroUsd) {
+        Line before = requireNonNullElse(old.line, new Line(oldId, old.microUsd));
+        return new Transfer(microUsd, fromMs, fromDateMs, lengthMs, new Line(before.first, (long)
+                ((double) before.billedMicroUsd + billedMicroUsd)));
     }
 
     /** What was paid for data that cannot have moved yet. A replacement is not billed for that again. */

@@ -60,6 +60,8 @@ public enum Capability {
     /** A line of replacements counts once on a standing share, even if its latest query came on to that at a renewal. */
     SHARES_BY_LINE(FeatureLevel.FOUR),
 
+    /** A lease records what its line of replacements has been billed in all, for the relays. */
+    BILLED_LINES(FeatureLevel.FOUR),
     /** The ledger keeps a digest of its events, so that replicas can tell that their histories differ. */
     DIGESTED_HISTORY(FeatureLevel.FOUR),
 

@@ -12,12 +12,21 @@ import org.jspecify.annotations.Nullable;
  *
  * @param down the sites and links of a held placement that do not answer
  * @param resumed null unless it is held, and has been taken over
+ * @param line null unless it is held, and the query that it replaced had paid some of its bill
  */
 public record Lease(
         State state,
         double remainingS,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> down,
-        @Nullable Resumed resumed) {
+        @Nullable Resumed resumed,
+        @Nullable Line line) {
+    /**
+     * The query, and those before it that have paid toward its bill. What they move together is limited by what they paid.
+     *
+     * @param first the ID of the earliest
+     */
+    public record Line(String first, double billedUsd) {}
+
     /**
      * Who has last taken the lease over. Any other holder must stop, and may rely on this answer for nothing.
      *
@@ -27,6 +36,10 @@ public record Lease(
 
     public Lease {
         down = List.copyOf(requireNonNullElse(down, List.of()));
+    }
+
+    public Lease(State state, double remainingS, List<String> down, @Nullable Resumed resumed) {
+        this(state, remainingS, down, resumed, null);
     }
 
     public Lease(State state, double remainingS, List<String> down) {

@@ -54,6 +54,27 @@ final class Allowances {
         return withMargin(bytesByLink.getOrDefault(link, 0.0));
     }
 
+    /**
+     * Each link's part of the bill, for one byte. Prices may have changed since the admission, so they only share the bill out.
+     * If one is unknown, the links count alike.
+     */
+    Map<String, Double> usdPerByte(double billUsd, Map<String, Double> prices) {
+        boolean priced = prices.keySet().containsAll(bytesByLink.keySet()) && weighed(prices) > 0;
+        Map<String, Double> weights = priced ? prices : Map.of();
+        double all = weighed(weights);
+        Map<String, Double> usd = new HashMap<>();
+        bytesByLink
+                .keySet()
+                .forEach(link -> usd.put(link, all == 0 ? 0 : billUsd * weights.getOrDefault(link, 1.0) / all));
+        return usd;
+    }
+
+    private double weighed(Map<String, Double> weights) {
+        return bytesByLink.entrySet().stream()
+                .mapToDouble(link -> link.getValue() * weights.getOrDefault(link.getKey(), 1.0))
+                .sum();
+    }
+
     /** The one with the largest share. */
     static List<String> mainRoute(Map<List<String>, Double> shares) {
         return Collections.max(shares.entrySet(), Map.Entry.comparingByValue()).getKey();

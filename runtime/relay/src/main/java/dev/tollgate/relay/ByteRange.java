@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a file that a Range header asks for, as in RFC 9110. It is empty if it lies beyond the end. */
 record ByteRange(long from, long length) {
+    private static final Pattern START = Pattern.compile("bytes (\\d{1,40})-");
     private static final Pattern ONE_RANGE = Pattern.compile("(?i)bytes=\\s*(\\d{0,40})-(\\d{0,40})\\s*");
 
     /** Null for the whole file, which is also the answer to several ranges, or to a header that makes no sense. */
@@ -22,6 +23,12 @@ record ByteRange(long from, long length) {
         long first = number(range.group(1));
         long last = range.group(2).isEmpty() ? Long.MAX_VALUE : number(range.group(2));
         return last < first ? null : new ByteRange(first, Math.max(0, Math.min(last, size - 1) - first + 1));
+    }
+
+    /** Of an answer with that Content-Range header. */
+    static long startOf(@Nullable String header) {
+        Matcher start = START.matcher(header == null ? "" : header);
+        return start.lookingAt() ? number(start.group(1)) : 0;
     }
 
     private static long number(String digits) {

@@ -105,7 +105,7 @@ final class LeaseWatch {
         return asking;
     }
 
-    private record Held(Decision.Admission admission, double remainingS) {}
+    private record Held(Decision.Admission admission, Lease lease) {}
 
     private static Held held(QueryRecord record) {
         Lease lease = record.lease();
@@ -118,15 +118,19 @@ final class LeaseWatch {
                     "The lease of " + record.id() + " is "
                             + lease.state().name().toLowerCase(Locale.ROOT) + ".");
         }
-        return new Held(admission, lease.remainingS());
+        return new Held(admission, lease);
     }
 
     private synchronized Permit hear(Held held, Query query, long sentMs) {
         if (permit == null) {
             permit = permits.issue(
-                    query, held.admission.placement(), Rank.of(query, held.admission, topologies.estate()));
+                    query,
+                    held.admission.placement(),
+                    Rank.of(query, held.admission, topologies.estate()),
+                    held.lease.line(),
+                    topologies.prices());
         }
-        heldUntilMs = sentMs + (long) (1000 * held.remainingS);
+        heldUntilMs = sentMs + (long) (1000 * held.lease.remainingS());
         awaitsAnswer = false;
         refused = false;
         return permit;

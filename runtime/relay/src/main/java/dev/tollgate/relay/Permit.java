@@ -23,11 +23,21 @@ final class Permit {
 
     final Traffic traffic;
     final Slots.Owner owner;
+    private final RecentReads recent = new RecentReads();
 
+    private final Bill bill;
+    private final Map<String, Double> usdPerByte;
     private final double rank;
     private final String site;
     private final long allowedBytes;
     private final Map<Allowances.Transfer, List<Route>> routes = new HashMap<>();
+
+    /**
+     * What the query's line of replacements has paid and spent.
+     *
+     * @param paidUsd infinite for a query that paid its own bill, which its allowances keep it to
+     */
+    record Bill(double paidUsd, LineSpending spent) {}
 
     /** A link, named also by the site that sends on it. It is not planned if the query declared no bytes for it. */
     private record Link(
@@ -46,7 +56,7 @@ final class Permit {
         }
 
         /** Call {@link #opened} once the read's size is known. */
-        ReadRoute open() {
+        ReadRoute open(long repeatedBytes) {
             List<ReadRoute.Stop> stops = new ArrayList<>();
             for (Link link : links) {
                 if (!link.planned) {
@@ -56,9 +66,19 @@ final class Permit {
                 var allowance = new ReadRoute.Allowance(link.allowedBytes, link.delivered.sum());
                 stops.add(new ReadRoute.Stop(link.from, null, link.floorBytesPerS, allowance));
             }
-            stops.add(new ReadRoute.Stop(site, null, 0, new ReadRoute.Allowance(allowedBytes, traffic.chargedBytes())));
+            long usedBytes = Math.max(0, traffic.chargedBytes() - recent.excusable(repeatedBytes, allowedBytes));
+            stops.add(new ReadRoute.Stop(site, null, 0, new ReadRoute.Allowance(allowedBytes, usedBytes)));
             opening.incrementAndGet();
-            return ReadRoute.of(id, tenant, stops).ranked(rank).tallied(traffic.tally());
+            return ReadRoute.of(id, tenant, stops).ranked(rank).tallied(traffic.tally(recent.anyResumed()));
+        }
+
+        RecentReads recentReads() {
+            return recent;
+        }
+
+        /** Returns how many of those bytes are not to be charged again. */
+        long excuse(long repeatedBytes) {
+            return links.isEmpty() ? 0 : recent.excuse(repeatedBytes, allowedBytes);
         }
 
         /** The site whose copy it reads. */
@@ -76,10 +96,25 @@ final class Permit {
             if (!links.isEmpty() && !traffic.tryCharge(bytes, allowedBytes)) {
                 throw ReadRefusal.beyondAllowance(id, allowedBytes, "to " + site);
             }
+            if (!bill.spent.trySpend(usd(bytes), Allowances.MARGIN * bill.paidUsd + usd(Allowances.SLACK_BYTES))) {
+                traffic.refund(bytes);
+                throw new ReadRefusal(
+                        ReadRefusal.BEYOND_ALLOWANCE,
+                        id
+                                + " and the queries that it replaced would read more than they were billed for. Submit one that replaces it, and count in its gb what they have read.");
+            }
+        }
+
+        private double usd(long bytes) {
+            return bytes
+                    * links.stream()
+                            .mapToDouble(link -> usdPerByte.getOrDefault(link.name, 0.0))
+                            .sum();
         }
 
         void refund(long bytes) {
             traffic.refund(links.isEmpty() ? 0 : bytes);
+            bill.spent.refund(usd(bytes));
         }
 
         void delivered(int bytes) {
@@ -91,7 +126,16 @@ final class Permit {
         }
     }
 
-    Permit(Query query, Placement placement, double rank, String site, double scale, Traffic traffic) {
+    Permit(
+            Query query,
+            Placement placement,
+            double rank,
+            String site,
+            double scale,
+            Traffic traffic,
+            Bill bill,
+            Map<String, Double> prices) {
+        this.bill = bill;
         id = query.id();
         tenant = query.tenant();
         owner = new Slots.Owner(tenant, id, placement.floor() > 0, rank);
@@ -100,6 +144,7 @@ final class Permit {
         this.traffic = traffic;
         Allowances allowances = new Allowances(query, placement, scale);
         allowedBytes = allowances.atSite(site);
+        usdPerByte = allowances.usdPerByte(placement.usd(), prices);
         Map<String, Long> needs = placement.needs(query).kbps();
         allowances.routes.forEach((transfer, shares) -> {
             if (transfer.site().equals(site)) {
@@ -141,7 +186,7 @@ final class Permit {
 
     /** A generous estimate, with its {@link LeaseWatch}. */
     long heapBytes() {
-        return 2048
+        return 3072
                 + routes.values().stream()
                         .flatMap(List::stream)
                         .mapToLong(route -> 256 * (1L + route.links.size()))

@@ -1,5 +1,6 @@
 package dev.tollgate.relay;
 
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.relay.hop.ReadRefusal;
@@ -8,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The permits in use, within a budget of memory. A query's traffic is never forgotten while it has one. */
 final class Permits {
@@ -28,8 +30,13 @@ final class Permits {
     }
 
     /** A tenant may hold as much memory as stays free, so some is left for others. */
-    synchronized Permit issue(Query query, Placement placement, double rank) {
-        Permit permit = new Permit(query, placement, rank, site, scale, trafficOf(query.id()));
+    synchronized Permit issue(
+            Query query, Placement placement, double rank, Lease.@Nullable Line line, Map<String, Double> prices) {
+        Traffic traffic = trafficOf(query.id());
+        Permit.Bill bill = line == null
+                ? new Permit.Bill(Double.POSITIVE_INFINITY, traffic.line)
+                : new Permit.Bill(line.billedUsd(), keptLonger(line.first()).line);
+        Permit permit = new Permit(query, placement, rank, site, scale, traffic, bill, prices);
         long bytes = permit.heapBytes();
         if (heapBytesByTenant.getOrDefault(permit.tenant, 0L) + bytes > freeHeapBytes) {
             throw new ReadRefusal(429, "This relay follows too many of this tenant's queries. Complete some.");
@@ -43,8 +50,21 @@ final class Permits {
     synchronized void retire(Permit permit) {
         charge(permit.tenant, -permit.heapBytes());
         if (byId.computeIfPresent(permit.id, (id, own) -> own.remove(permit) && own.isEmpty() ? null : own) == null) {
-            ended.put(permit.id, permit.traffic);
+            keepEnded(permit.id, permit.traffic);
         }
+    }
+
+    private Traffic keptLonger(String id) {
+        Traffic traffic = trafficOf(id);
+        if (!byId.containsKey(id)) {
+            keepEnded(id, traffic);
+        }
+        return traffic;
+    }
+
+    private void keepEnded(String id, Traffic traffic) {
+        ended.remove(id);
+        ended.put(id, traffic);
         if (ended.size() > MOST_ENDED) {
             ended.remove(ended.keySet().iterator().next());
         }

@@ -8,6 +8,7 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reader's request, on its way along a route of its permit, and charged to its query.
@@ -44,7 +45,8 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
 
     /** The reader's next request may reach another copy, so with several it needs an ETag that they can share. */
     private Future<Content> open(Permit.Route route, boolean severalCopies) {
-        Read asked = Read.of(request, route.open(), path);
+        RecentReads.Resumption resumed = route.recentReads().resumedBy(path, request.getHeader("Range"));
+        Read asked = Read.of(request, route.open(resumed == null ? 0 : resumed.repeatedBytes()), path);
         Read read = severalCopies ? asked : asked.ofOneCopy();
         return Future.succeededFuture()
                 .compose(nothing -> {
@@ -56,7 +58,7 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
                     return forwarder.fetch(read, over);
                 })
                 .map(content -> versioned(content, read))
-                .map(content -> charged(content, content.dataBytes(read), route))
+                .map(content -> charged(content, content.dataBytes(read), route, resumed))
                 .andThen(opened ->
                         route.opened(opened.succeeded() ? opened.result().dataBytes(read) : 0));
     }
@@ -72,13 +74,26 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
         return content;
     }
 
-    private static Content charged(Content content, long bytes, Permit.Route route) {
+    private Content charged(Content content, long bytes, Permit.Route route, RecentReads.@Nullable Resumption resumed) {
+        int version = content.headers().getOrDefault("ETag", "").hashCode();
+        long free = resumed != null && resumed.version() == version && content.status() == 206
+                ? route.excuse(Math.min(bytes, resumed.repeatedBytes()))
+                : 0;
         try {
-            route.charge(bytes);
+            route.charge(bytes - free);
         } catch (ReadRefusal refusal) {
             content.body().close();
             throw refusal;
         }
-        return content.metered(bytes, route::delivered, route::refund);
+        ByteRange asked = new ByteRange(ByteRange.startOf(content.headers().get("Content-Range")), bytes);
+        // A retry can arrive before the news that its reader has left this read.
+        var sent = new RecentReads.Sent(path.hashCode(), version, asked, bytes);
+        if (bytes > 0) {
+            route.recentReads().add(sent);
+        }
+        return content.metered(bytes, route::delivered, unsent -> {
+            route.refund(Math.min(unsent, bytes - free));
+            route.recentReads().end(sent, unsent);
+        });
     }
 }

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.LoggerFactory;
 
 /** A running relay, put together from its configuration file. It keeps nothing on disk. */
@@ -36,6 +37,7 @@ public final class Relay implements AutoCloseable {
     private static final int DISK_THREADS = 16;
 
     private final Deque<Runnable> stopSteps = new ArrayDeque<>();
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
 
     private Relay() {}
 
@@ -53,6 +55,11 @@ public final class Relay implements AutoCloseable {
             relay.close();
             throw fault;
         }
+    }
+
+    /** It fails when the process should end, as when its certificate has expired. */
+    public CompletableFuture<Void> failure() {
+        return failure;
     }
 
     @Override
@@ -77,6 +84,9 @@ public final class Relay implements AutoCloseable {
         }
         EventLoops loops = new EventLoops();
         stopSteps.push(loops::close);
+        if (tls != null) {
+            tls.failOnceExpired(loops.vertx(), failure);
+        }
         Vertx vertx = loops.vertx();
 
         ExposedFiles files = new ExposedFiles(

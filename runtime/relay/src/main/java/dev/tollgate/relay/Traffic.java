@@ -9,6 +9,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** What one query has read through this relay from other sites, with any token. */
 final class Traffic {
+    /** Of the line that begins with this query. */
+    final LineSpending line = new LineSpending();
+
     private final Map<String, LongAdder> deliveredByLink = new ConcurrentHashMap<>();
     private final long id = ThreadLocalRandom.current().nextLong();
     private long chargedBytes;
@@ -30,8 +33,9 @@ final class Traffic {
         faults = Math.max(faults, faults + 1);
     }
 
-    synchronized ReadRoute.Tally tally() {
-        return new ReadRoute.Tally(id, faults);
+    /** Reads that their reader broke and resumed count as one fault in all. */
+    synchronized ReadRoute.Tally tally(boolean anyResumed) {
+        return new ReadRoute.Tally(id, Math.max(faults, anyResumed ? 1 : 0));
     }
 
     synchronized long chargedBytes() {

@@ -37,7 +37,6 @@ class AllowanceAfterFaultsTest {
 
     /** How far the sender gets ahead of the reader varies, so it takes twenty queries. */
     @Test
-    @KnownBug("KN44")
     void theRestOfABrokenReadFitsItsAllowance() throws Exception {
         for (int query = 0; query < 20; query++) {
             String id = "q" + query;
@@ -60,5 +59,16 @@ class AllowanceAfterFaultsTest {
         rig.restart("c");
 
         assertThat(rig.get("c", "q" + FILE).statusCode()).as("the second read").isEqualTo(402);
+    }
+
+    @Test
+    void resumingAgainAndAgainIsFreeOnlyUpToOneAllowance() throws Exception {
+        rig.admit("q", GB, FAST_KBPS, 60, "ac");
+        assertThat(rig.get("c", "q" + FILE).statusCode()).isEqualTo(200);
+
+        assertThat(rig.get("c", "q" + FILE, "Range", "bytes=1-").statusCode()).isEqualTo(206);
+        assertThat(rig.get("c", "q" + FILE, "Range", "bytes=2-").statusCode()).isEqualTo(402);
+        assertThat(rig.get("c", "q" + FILE, "Range", "bytes=0-1999999").statusCode())
+                .isEqualTo(402);
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.model.Input;
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.relay.hop.ReadRefusal;
@@ -22,13 +23,61 @@ class PermitsTest {
     private final Permits permits = new Permits("b", 1, 100_000);
 
     @Test
-    @KnownBug("NEW2001")
     void aReplacementGetsNoNewAllowanceForWhatItsPredecessorHasRead() {
-        Query old = Query.of("old", 3600, List.of(Input.of(List.of("a"), 0.01, 1)));
-        permits.issue(old, PLACEMENT, 0).choose(0, null).get(0).charge(10_000_000);
-        Permit next = permits.issue(old.withId("new").withReplaces("old"), PLACEMENT, 0);
+        routeOf("first", null).charge(10_000_000);
 
-        assertThatThrownBy(() -> next.choose(0, null).get(0).charge(10_000_000)).isInstanceOf(ReadRefusal.class);
+        Permit.Route third = routeOf("third", new Lease.Line("first", 1.01));
+
+        assertThatThrownBy(() -> third.charge(10_000_000)).hasMessageContaining("more than they were billed for");
+        third.charge(2_000_000);
+    }
+
+    @Test
+    void aLineMayReadAllThatItPaidFor() {
+        Permit.Route second = routeOf("second", new Lease.Line("first", 1));
+        second.charge(10_000_000);
+        second.refund(6_000_000);
+        routeOf("third", new Lease.Line("first", 1)).charge(8_000_000);
+        routeOf("fourth", new Lease.Line("first", 2)).charge(12_000_000);
+
+        assertThatThrownBy(() -> routeOf("fifth", new Lease.Line("first", 2)).charge(2_000_000))
+                .isInstanceOf(ReadRefusal.class);
+    }
+
+    @Test
+    void bytesOnAFreeLinkDoNotMakeThoseOnADearOneCheaper() {
+        Query query = Query.of("q", 1, List.of(Input.of(List.of("a"), 1, 1), Input.of(List.of("c"), 1000, 1)));
+        var parts = List.of(PLACEMENT.parts().get(0), new Placement.Part(1, 1, "b", List.of("c", "b"), List.of("b")));
+
+        assertThat(new Allowances(query, new Placement(parts, PLACEMENT.reserved(), 2), 1)
+                        .usdPerByte(2, Map.of("a>b", 1.0, "c>b", 0.0)))
+                .isEqualTo(Map.of("a>b", 2e-9, "c>b", 0.0));
+    }
+
+    @Test
+    @KnownBug("NEW2265")
+    void aLineGetsNoNewAllowanceAtAnotherSite() {
+        routeOf("first", null).charge(10_000_000);
+        Query moved = Query.of("moved", 3600, List.of(Input.of(List.of("a"), 0.01, 1)));
+        var part = new Placement.Part(0, 1, "c", List.of("a", "c"), List.of("c"));
+
+        Permit atC = new Permits("c", 1, 100_000)
+                .issue(
+                        moved,
+                        new Placement(List.of(part), PLACEMENT.reserved(), 1),
+                        0,
+                        new Lease.Line("first", 1),
+                        Map.of());
+
+        assertThatThrownBy(() -> atC.choose(0, null).get(0).charge(10_000_000)).isInstanceOf(ReadRefusal.class);
+    }
+
+    /** Of a query that declares 10 MB, for $1. */
+    private Permit.Route routeOf(String id, Lease.Line line) {
+        Query query = Query.of(id, 3600, List.of(Input.of(List.of("a"), 0.01, 1)));
+        return permits.issue(query, new Placement(PLACEMENT.parts(), PLACEMENT.reserved(), 1), 0, line, Map.of())
+                .choose(0, null)
+                .get(0);
     }
 
     @Test
@@ -60,6 +109,6 @@ class PermitsTest {
 
     private Permit issue(String tenant, String id) {
         List<Input> inputs = List.of(new Input("", List.of("a"), 1, 1, 0, true, null, null));
-        return permits.issue(Query.builder(id, 1, inputs).tenant(tenant).build(), PLACEMENT, 0);
+        return permits.issue(Query.builder(id, 1, inputs).tenant(tenant).build(), PLACEMENT, 0, null, Map.of());
     }
 }

@@ -296,7 +296,7 @@ final class ThreeRelays implements AutoCloseable {
                 List.of());
     }
 
-    private static NodeConfig.Security security(Path root) throws Exception {
+    static NodeConfig.Security security(Path root) throws Exception {
         X509Bundle authority = new CertificateBuilder()
                 .subject("CN=authority")
                 .setIsCertificateAuthority(true)

@@ -48,7 +48,6 @@ public final class Node implements AutoCloseable {
     }
 
     private static final long LAST_ANSWERS_MS = 500;
-    private static final long CHECK_DATE_MS = 500;
     private static final long TOPOLOGY_REFRESH_MS = 5000;
     private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
@@ -100,7 +99,7 @@ public final class Node implements AutoCloseable {
         ClusterRouter cluster = ClusterRouter.of(switchboard, config);
         if (tls != null) {
             tls.expectCallers(new Peers(config).serving());
-            stopOnceExpired(tls, loops);
+            tls.failOnceExpired(loops.vertx(), stopped);
         }
         switchboard.start();
         stopSteps.push(switchboard::stopReading);
@@ -188,16 +187,6 @@ public final class Node implements AutoCloseable {
         stopSteps.push(tls::close);
         staleFiles.add(tls::stale);
         return tls;
-    }
-
-    private void stopOnceExpired(Tls tls, EventLoops loops) {
-        loops.vertx().setPeriodic(CHECK_DATE_MS, timer -> {
-            try {
-                tls.checkDate();
-            } catch (IOException expired) {
-                stopped.completeExceptionally(expired);
-            }
-        });
     }
 
     private Authenticator gate(NodeConfig.@Nullable Security security) throws IOException {

@@ -1,6 +1,7 @@
 package dev.tollgate.transport;
 
 import dev.tollgate.model.InvalidInputException;
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.TCPSSLOptions;
@@ -21,6 +22,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
@@ -33,6 +35,7 @@ public final class Tls implements AutoCloseable {
     /** One version of the files. */
     record Material(PrivateKey key, X509Certificate[] chain, Authorities authorities, Revocations revoked) {}
 
+    private static final long CHECK_DATE_MS = 500;
     private static final int HANDSHAKES_PER_CORE = 200;
 
     private final Watched<Material> material;
@@ -144,8 +147,14 @@ public final class Tls implements AutoCloseable {
     }
 
     /** A node by whose date its own certificate has expired would refuse its peers' too, and take them for dead. */
-    public void checkDate() throws IOException {
-        checkDate(material.get());
+    public void failOnceExpired(Vertx vertx, CompletableFuture<?> running) {
+        vertx.setPeriodic(CHECK_DATE_MS, timer -> {
+            try {
+                checkDate(material.get());
+            } catch (IOException expired) {
+                running.completeExceptionally(expired);
+            }
+        });
     }
 
     private static void checkDate(Material material) throws IOException {

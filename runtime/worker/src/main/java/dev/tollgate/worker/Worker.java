@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,7 @@ public final class Worker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
 
     private final Deque<Runnable> stopSteps = new ArrayDeque<>();
+    private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private volatile long calledAtMs = Long.MIN_VALUE;
     private long millicores;
     private boolean warnedOfStray;
@@ -49,6 +51,11 @@ public final class Worker implements AutoCloseable {
             worker.close();
             throw fault;
         }
+    }
+
+    /** It fails when the process should end, as when its certificate has expired. */
+    public CompletableFuture<Void> failure() {
+        return failure;
     }
 
     @Override
@@ -70,6 +77,9 @@ public final class Worker implements AutoCloseable {
         }
         EventLoops loops = new EventLoops();
         stopSteps.push(loops::close);
+        if (tls != null) {
+            tls.failOnceExpired(loops.vertx(), failure);
+        }
         Context loop = loops.next();
         Recipient self = Recipient.atSite(config.founding().clusterId(), config.name(), config.site());
         Workshop workshop = new Workshop();

@@ -11,6 +11,7 @@ import dev.tollgate.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import picocli.CommandLine.Command;
@@ -39,10 +40,13 @@ final class NodeCommand implements Callable<Integer> {
         Logger.getLogger("").setLevel(Level.WARNING);
         FatalErrors.exitOnAny();
         NodeConfig.Role role = ConfigFile.read(config).role();
-        if (role.carriesData()) {
-            Runnable stop = role == NodeConfig.Role.WORKER ? Worker.start(config)::close : Relay.start(config)::close;
-            BoundedStop.atExit(stop, BoundedStop.LIMIT);
-            Thread.currentThread().join();
+        if (role == NodeConfig.Role.WORKER) {
+            Worker worker = Worker.start(config);
+            return runUntil(worker.failure(), worker::close);
+        }
+        if (role == NodeConfig.Role.RELAY) {
+            Relay relay = Relay.start(config);
+            return runUntil(relay.failure(), relay::close);
         }
         Policy chosen = Policies.named(policy);
         // On a single core, it would only hold up the start.
@@ -51,8 +55,12 @@ final class NodeCommand implements Callable<Integer> {
         }
         Node node = Node.start(
                 config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")));
-        BoundedStop.atExit(node::close, BoundedStop.LIMIT);
-        node.stopped().join();
+        return runUntil(node.stopped(), node::close);
+    }
+
+    private static int runUntil(CompletableFuture<?> end, Runnable stop) {
+        BoundedStop.atExit(stop, BoundedStop.LIMIT);
+        end.join();
         return 0;
     }
 }

@@ -220,9 +220,10 @@ public final class Promises {
     private QueryRecord limited(QueryRecord record, double safeS) {
         Decision.Admission admission = (Decision.Admission) record.decision();
         double remainingS = Math.min(remainingS(record), Math.floor(safeS * 1000) / 1000);
-        Lease.Resumed resumed = requireNonNull(record.lease()).resumed();
+        Lease lease = requireNonNull(record.lease());
         return new QueryRecord(
-                admission, new Lease(Lease.State.HELD, remainingS, down.in(admission.placement()), resumed));
+                admission,
+                new Lease(Lease.State.HELD, remainingS, down.in(admission.placement()), lease.resumed(), lease.line()));
     }
 
     private HeldLease leaseOf(QueryRecord held) {

@@ -32,6 +32,7 @@ public record Content(int status, Map<String, String> headers, Body body) {
         private final IntConsumer taken;
         private final LongConsumer untaken;
         private long left;
+        private boolean closed;
 
         Metered(Body body, long bytes, IntConsumer taken, LongConsumer untaken) {
             this.body = body;
@@ -52,7 +53,10 @@ public record Content(int status, Map<String, String> headers, Body body) {
 
         @Override
         public void close() {
-            untaken.accept(left);
+            if (!closed) {
+                closed = true;
+                untaken.accept(left);
+            }
             left = 0;
             body.close();
         }

@@ -58,6 +58,25 @@ class WindowTest {
         }
     }
 
+    /** Another read's receipts vouch for the link, though what the stalled ones wrote still waits to cross it. */
+    @Test
+    @KnownBug("KN43")
+    void readsThatStallOneAfterAnotherLeaveNoMoreThanTheLinksBoundBehind() {
+        Window window = new Window(new Pacer(1e6));
+        Window.Share sound = window.new Share();
+        long leftBytes = 0;
+        for (int second = 1; second <= 10; second++) {
+            Window.Share stalled = window.new Share();
+            while (stalled.trySend(1000, second)) {
+                leftBytes += 1000;
+            }
+            sound.send(1, second);
+            sound.hear(second, second + 0.001);
+        }
+
+        assertThat(leftBytes).isLessThanOrEqualTo(200_000 + 65_536);
+    }
+
     private static double burstBytes(double bytesPerS) {
         return Math.max(65_536, 0.1 * bytesPerS);
     }

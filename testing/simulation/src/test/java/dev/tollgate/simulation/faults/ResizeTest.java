@@ -38,6 +38,24 @@ class ResizeTest {
     }
 
     @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aReplacementsLeaseSaysWhatItsLineWasBilled(int home) {
+        Regions regions = new Regions();
+        String first = regions.admit(regions.costing(home, 6).withLeaseS(1000));
+        assertThat(regions.renew(first).lease().line()).isNull();
+        String second = regions.admit(regions.costing(home, 6).withLeaseS(1000).withReplaces(first));
+        regions.stage.runFor(900);
+        String third = regions.admit(regions.costing(home, 6).withReplaces(second));
+        regions.complete(first);
+        regions.complete(second);
+
+        var line = regions.renew(third).lease().line();
+
+        assertThat(line.first()).isEqualTo(first);
+        assertThat(line.billedUsd()).isBetween(7.49, 7.53);
+    }
+
+    @ParameterizedTest
     @CsvSource({
         "quota, 0",
         "quota, 2",
