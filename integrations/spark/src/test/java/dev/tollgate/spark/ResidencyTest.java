@@ -52,6 +52,7 @@ class ResidencyTest {
 
     @Test
     void sparkDoesNotTurnRestrictedRowsIntoConstants() {
+        assertThatThrownBy(() -> spark.table("hr").groupBy().pivot("name")).hasMessageContaining(REFUSAL);
         assertThatThrownBy(() -> spark.table("hr").transpose()).hasMessageContaining(REFUSAL);
         assertThatThrownBy(() -> spark.sql("BEGIN FOR r AS SELECT * FROM hr DO SELECT r.salary; END FOR; END"))
                 .hasMessageContaining(REFUSAL);
@@ -102,5 +103,23 @@ class ResidencyTest {
         spark.sql("CREATE TABLE years (name STRING, salary INT) USING csv LOCATION '" + lake + "/h*/2026'");
         assertThatThrownBy(() -> spark.sql("ANALYZE TABLE years COMPUTE STATISTICS FOR COLUMNS salary"))
                 .hasMessageContaining(REFUSAL);
+    }
+
+    @Test
+    void aPartitionThatIsASymbolicLinkHasTheRulesOfWhereItLeads() throws IOException {
+        Path table = lake.resolve("hr/linked");
+        Files.createDirectories(table.resolve("y=0"));
+        Path link = Files.createDirectories(table.resolve("y=1")).resolve("m=2");
+        var append = spark.sql("SELECT name, 1 AS y, 2 AS m FROM hr")
+                .write()
+                .mode("append")
+                .partitionBy("y", "m");
+
+        Files.createSymbolicLink(link, Files.createDirectories(lake.resolve("own/moved")));
+        assertThatThrownBy(() -> append.json(table.toString())).hasMessageContaining(REFUSAL);
+
+        Files.delete(link);
+        Files.createSymbolicLink(link, Files.createDirectories(lake.resolve("copied/moved")));
+        assertThatThrownBy(() -> append.json(table.toString())).hasMessageContaining("is kept at [fra, sin]");
     }
 }

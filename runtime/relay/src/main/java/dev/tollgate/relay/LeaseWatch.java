@@ -22,7 +22,7 @@ final class LeaseWatch {
     /** Reads that come in bursts should not each wait for the cluster. */
     static final long FOLLOW_IDLE_MS = 10_000;
 
-    /** A query that reads nothing is asked about only to learn when its traffic may be forgotten. */
+    /** A query whose promised time has run out is asked about only to learn when its traffic may be forgotten. */
     private static final long DORMANT_REFRESH_MS = 30_000;
 
     private final Records.Holder holder;
@@ -82,7 +82,7 @@ final class LeaseWatch {
             }
             return false;
         }
-        if (now - askedAtMs >= (isFollowed() ? Math.min(REFRESH_MS, heldUntilMs - now) : DORMANT_REFRESH_MS)) {
+        if (now - askedAtMs >= (isHeld() ? Math.min(REFRESH_MS, heldUntilMs - now) : DORMANT_REFRESH_MS)) {
             refresh();
         }
         return true;

@@ -183,6 +183,25 @@ class SharedLinksTest {
         assertThat(rig.get("c", "q" + SMALL).statusCode()).isEqualTo(200);
     }
 
+    @Test
+    void aLeaseThatEndsWhileItsReaderPausesIsNotServedInALaterOutage() throws Exception {
+        rig.admit("q", ThreeRelays.FAST_KBPS, 600, "ac");
+        rig.admit("busy", ThreeRelays.FAST_KBPS, 600, "ac");
+        assertThat(rig.get("c", "q" + SMALL).statusCode()).isEqualTo(200);
+        Thread.sleep(LeaseWatch.FOLLOW_IDLE_MS + 1000); // As above.
+
+        rig.complete("q");
+        // The other query's questions, one a second, are a clock that slows down with the relay.
+        int asked = rig.timesAsked("busy");
+        while (rig.timesAsked("busy") < asked + 5) {
+            rig.get("c", "busy" + SMALL, "Range", "bytes=0-0");
+            Thread.sleep(100);
+        }
+        rig.clusterIsDown = true;
+
+        assertThat(rig.get("c", "q" + SMALL).statusCode()).isEqualTo(503);
+    }
+
     /** The floor is a half, and its rank is worse than that of a read which would take all of the link. */
     @Test
     void aPartialFloorIsServedThoughItGetsNoSpare() throws Exception {

@@ -78,6 +78,7 @@ final class ThreeRelays implements AutoCloseable {
     private final long heapBytes;
     private final SSLContext ssl = SSLContext.getInstance("TLS");
     private final Map<String, Query> queries = new ConcurrentHashMap<>();
+    private final Map<String, Integer> questionsByPath = new ConcurrentHashMap<>();
     private final Vertx vertx = Vertx.vertx();
     private final Map<String, QueryRecord> records = new ConcurrentHashMap<>();
     private final Map<String, NodeConfig.Listen> listens = new HashMap<>();
@@ -269,7 +270,12 @@ final class ThreeRelays implements AutoCloseable {
         records.put(id, new QueryRecord(records.get(id).decision(), new Lease(Lease.State.COMPLETED, 0)));
     }
 
+    int timesAsked(String id) {
+        return questionsByPath.getOrDefault("/v1/queries/" + id, 0);
+    }
+
     private void answer(HttpServerRequest request) {
+        questionsByPath.merge(request.path(), 1, Integer::sum);
         String[] path = request.path().split("/", -1);
         boolean ofTopology = path[2].equals("topology");
         boolean ofCapacity = path[2].equals("capacity");

@@ -47,7 +47,7 @@ public final class Slots implements AutoCloseable {
     private final List<Started> running = new ArrayList<>();
     private boolean full;
     private volatile boolean lapsed;
-    private volatile boolean forChore;
+    private volatile boolean repeatable;
 
     /** Tasks run only while {@code timeLeft} is positive. End with {@link #awaitLastTask}. */
     public Slots(Settings.Site site, int count, Supplier<Duration> timeLeft) {
@@ -59,10 +59,16 @@ public final class Slots implements AutoCloseable {
         LEASED.put(id, this);
     }
 
+    /** For tasks that write only scratch files. One that its executor has stopped may run again while the lease is held. */
+    public static Slots repeatable(Settings.Site site, int count, Supplier<Duration> timeLeft) {
+        Slots slots = new Slots(site, count, timeLeft);
+        slots.repeatable = true;
+        return slots;
+    }
+
     /** For the short jobs that no query covers, which read footers and delete scratch files. */
     public static <T> T forChore(SparkContext context, Pin pin, Supplier<T> job) {
-        Slots slots = new Slots(pin.site(), pin.cores(), () -> CHORE_TIME);
-        slots.forChore = true;
+        Slots slots = repeatable(pin.site(), pin.cores(), () -> CHORE_TIME);
         try (slots) {
             return slots.during(context, job);
         } finally {
@@ -113,9 +119,8 @@ public final class Slots implements AutoCloseable {
         return !full && !lapsed && isLeased();
     }
 
-    /** A chore may run again. */
     void lapse() {
-        lapsed = !forChore;
+        lapsed = !repeatable;
     }
 
     /** Whether an executor has taken the lease for lost. Its holder must too, since a task that ran again could write twice. */

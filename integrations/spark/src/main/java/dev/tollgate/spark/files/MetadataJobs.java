@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.SparkContext;
@@ -113,10 +114,7 @@ record MetadataJobs(SparkContext context, Settings settings) {
 
     /** By each piece's order. */
     private Map<Integer, List<Object>> compute(List<Piece> pieces) {
-        settings.folders()
-                .checkLinks(pieces.stream()
-                        .flatMap(piece -> piece.footer().stream())
-                        .toList());
+
         Map<Integer, List<Object>> results = new TreeMap<>();
         pieces.stream().collect(Collectors.groupingBy(this::barredFromDriver)).forEach((folder, own) -> {
             List<List<Object>> done = folder.isPresent() ? whereKept(folder.get(), own) : inDriver(own);
@@ -125,10 +123,14 @@ record MetadataJobs(SparkContext context, Settings settings) {
         return results;
     }
 
+    /** The file's own folder, or one to which a link leads. */
     private Optional<Folder> barredFromDriver(Piece piece) {
-        return piece.footer()
-                .flatMap(settings.folders()::enclosing)
-                .filter(folder -> !Residency.of(folder).allows(settings.home()));
+        return piece.footer().stream()
+                .flatMap(file -> Stream.concat(
+                        settings.folders().enclosing(file).stream(),
+                        settings.folders().residencyUnder(file).sources().stream()))
+                .filter(folder -> !Residency.of(folder).allows(settings.home()))
+                .findFirst();
     }
 
     private static List<List<Object>> inDriver(List<Piece> pieces) {

@@ -61,11 +61,11 @@ public record Folders(List<Folder> all, String home) {
     }
 
     /** Refuses a scan of files to which a link gives a name with looser rules. */
-    public void checkLinks(List<Path> files) {
+    void checkLinks(List<Path> files) {
         RealPaths restricted = new RealPaths(residency().sources());
         for (Path file : files) {
             Residency rows = restricted.residency(file);
-            if (!rows.isAnywhere() && !rows.isKeptBy(of(file))) {
+            if (!rows.isKeptBy(of(file))) {
                 throw new PlacementException(rows + " " + file
                         + " may lead to them by a symbolic or hard link. Read them in their own folder.");
             }

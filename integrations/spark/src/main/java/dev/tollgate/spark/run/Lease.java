@@ -37,7 +37,7 @@ record Lease(Reservation reservation) {
 
     PlacementException loss() {
         return new PlacementException("The query was stopped, since it lost its lease " + reservation.id() + ". "
-                + reservation.lost().getNow("Tollgate did not renew it in time."));
+                + reservation.lost().getNow("Tollgate did not renew it in time, or an executor did not hear of that."));
     }
 
     /** Only the first release counts. False if Tollgate could not be reached. */

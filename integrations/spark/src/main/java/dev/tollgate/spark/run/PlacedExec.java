@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -234,10 +235,18 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
         return statement.runKeepingPartitions(value.plan, this::checkForAnyCaller);
     }
 
+    private static boolean isCalledBy(Predicate<StackWalker.StackFrame> caller) {
+        return StackWalker.getInstance().walk(frames -> frames.anyMatch(caller));
+    }
+
     private void checkCollector(Residency rows) {
-        if (!rows.allowsAll(Application.of(session()).settings.sites().keySet())
-                && StackWalker.getInstance()
-                        .walk(frames -> frames.anyMatch(frame -> MAKE_CONSTANTS.contains(frame.getClassName())))) {
+        Set<String> sites = Application.of(session()).settings.sites().keySet();
+        if (!rows.ofAggregates().allowsAll(sites)
+                && isCalledBy(frame -> frame.getMethodName().equals("collectPivotValues"))) {
+            throw new PlacementException(
+                    rows + " Tollgate cannot follow them into the names of columns. Give pivot its values.");
+        }
+        if (!rows.allowsAll(sites) && isCalledBy(frame -> MAKE_CONSTANTS.contains(frame.getClassName()))) {
             throw new PlacementException(
                     rows + " Tollgate cannot follow them through a transpose, or into a script's FOR or CASE.");
         }

@@ -69,7 +69,7 @@ final class Stage {
         settings = application.settings;
         placement = reservation.placement();
         lease = new Lease(reservation);
-        supervisor = new Supervisor(statement.session, this::checkLease, reservation::down);
+        supervisor = new Supervisor(statement.session, lease::check, reservation::down);
         toRun = demand.works().stream()
                 .filter(work -> demand.of(work).first() >= 0)
                 .toList();
@@ -114,13 +114,6 @@ final class Stage {
         return lease.release(completed, this::actual);
     }
 
-    private void checkLease() {
-        lease.check();
-        if (slots.values().stream().anyMatch(Slots::haveLapsed)) {
-            throw lease.loss();
-        }
-    }
-
     private Actual actual() {
         return new Actual(
                 toRun.stream().mapToLong(Work::bytes).sum() / 1e9,
@@ -132,7 +125,7 @@ final class Stage {
     private void openSlots(String site) {
         long millicores = placement.reserved().millicores().getOrDefault(site, 0L);
         int count = (int) Math.max(1, (millicores + 999) / 1000);
-        slots.computeIfAbsent(site, name -> new Slots(settings.site(site), count, lease::timeLeft));
+        slots.computeIfAbsent(site, name -> Slots.repeatable(settings.site(site), count, lease::timeLeft));
     }
 
     private double coresOf(Work work) {

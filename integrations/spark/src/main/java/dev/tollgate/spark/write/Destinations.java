@@ -147,7 +147,7 @@ public record Destinations(SparkSession session, Folders folders) {
             throw new PlacementException("With the option " + algorithm
                     + ", a write that loses its lease would leave some of its rows. Leave the option out.");
         }
-        folders.checkWrite(Plans.qualified(insert.outputPath(), conf()), rows);
+        checkTable(Plans.qualified(insert.outputPath(), conf()), rows);
         for (CatalogTable table : Scala.list(insert.catalogTable().toList())) {
             if (table.tracksPartitionsInCatalog()
                     && table.partitionColumnNames().nonEmpty()) {
@@ -193,7 +193,7 @@ public record Destinations(SparkSession session, Folders folders) {
 
     private void checkFilesOf(LogicalPlan target) {
         if (target instanceof LogicalRelation table && table.relation() instanceof HadoopFsRelation files) {
-            Scala.list(files.location().rootPaths()).forEach(path -> folders.checkWrite(path, Residency.ANYWHERE));
+            Scala.list(files.location().rootPaths()).forEach(path -> checkTable(path, Residency.ANYWHERE));
         }
     }
 
@@ -267,7 +267,12 @@ public record Destinations(SparkSession session, Folders folders) {
     }
 
     private void checkPath(Path path) {
-        folders.checkWrite(Plans.qualified(path, conf()), Residency.ANYWHERE);
+        checkTable(Plans.qualified(path, conf()), Residency.ANYWHERE);
+    }
+
+    private void checkTable(Path table, Residency rows) {
+        folders.checkWrite(table, rows);
+        PartitionLinks.under(table).forEach(link -> folders.checkWrite(link, rows));
     }
 
     private Configuration conf() {

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** Each has one task, which is in one long call until the test lets it go. */
 @Timeout(120)
 class TaskWatchTest {
+    private static final Settings.Site SITE = new Settings.Site("fra", ".*", "unused", "unused");
+
     private static volatile CountDownLatch began;
     private static volatile CountDownLatch interrupted;
     private static volatile CountDownLatch mayEnd;
@@ -136,7 +138,7 @@ class TaskWatchTest {
     }
 
     private static Slots slots(Supplier<Duration> timeLeft) {
-        return new Slots(new Settings.Site("fra", ".*", "unused", "unused"), 1, timeLeft);
+        return new Slots(SITE, 1, timeLeft);
     }
 
     private JavaFutureAction<Void> startTask(Slots slots) {
@@ -206,6 +208,24 @@ class TaskWatchTest {
             assertThat(interrupted.await(10, TimeUnit.SECONDS))
                     .as("the thread was stopped")
                     .isTrue();
+        }
+    }
+
+    @Test
+    void aTaskThatWritesOnlyScratchFilesIsRunAgainAfterItsExecutorHasStoppedIt() throws Exception {
+        try (Slots slots = Slots.repeatable(
+                SITE,
+                1,
+                () -> began.getCount() == 0 && interrupted.getCount() > 0 ? Duration.ZERO : Duration.ofHours(1))) {
+            JavaFutureAction<Void> job = startTask(slots);
+            interrupted.await();
+            mayEnd.countDown();
+            while (!slots.haveLapsed() && !job.isDone()) {
+                Thread.sleep(10);
+            }
+
+            assertThat(slots.haveLapsed()).isFalse();
+            job.get();
         }
     }
 }
