@@ -131,6 +131,18 @@ class DeltaResidencyTest {
                 .hasMessageContaining("may hold their least and greatest values");
     }
 
+    @Test
+    void suchALogIsNotReadThroughALinkOrSentToExecutors() throws Exception {
+        Path log = Files.createDirectories(lake.resolve("own/converted/_delta_log"));
+        Path commit = Files.writeString(log.resolve("00000000000000000000.json"), "maxValues");
+        Path link = Files.createSymbolicLink(lake.resolve("own/history"), log);
+
+        assertThatThrownBy(() -> spark.read().text(link.toString()).collectAsList())
+                .hasMessageContaining("may hold their least and greatest values");
+        assertThatThrownBy(() -> spark.sql("ADD FILE '" + commit + "'"))
+                .hasMessageContaining("cannot follow them into a copy");
+    }
+
     /** As a driver at sin would, in a catalog that both share. */
     private static void register(String name) throws Exception {
         var catalog = spark.sessionState().catalog();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.files.JobGate;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -121,5 +122,19 @@ class ResidencyTest {
         Files.delete(link);
         Files.createSymbolicLink(link, Files.createDirectories(lake.resolve("copied/moved")));
         assertThatThrownBy(() -> append.json(table.toString())).hasMessageContaining("is kept at [fra, sin]");
+    }
+
+    @Test
+    void noSchemaIsInferredThroughALinkedPartition() throws IOException {
+        Path table = Files.createDirectories(lake.resolve("own/inferred"));
+        Files.createSymbolicLink(table.resolve("y=1"), file.getParent());
+
+        assertThatThrownBy(() -> spark.read().csv(table.toString())).hasMessageContaining("to infer the schema");
+    }
+
+    @Test
+    @KnownBug("NEW2274")
+    void aRestrictedFileIsNotAddedAsAnArtifact() {
+        assertThatThrownBy(() -> spark.addArtifact(file.toString(), "a.jar")).hasMessageContaining(REFUSAL);
     }
 }

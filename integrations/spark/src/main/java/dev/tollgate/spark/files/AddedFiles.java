@@ -71,7 +71,7 @@ record AddedFiles(SparkContext context, Settings settings) {
     }
 
     private void check(Path file) {
-        Residency rows = settings.folders().residencyUnder(file);
+        Residency rows = settings.folders().residencyOfCopy(file);
         if (!rows.allowsAll(settings.sites().keySet())) {
             throw new PlacementException(rows + " Tollgate cannot follow them into a copy of " + file + ".");
         }

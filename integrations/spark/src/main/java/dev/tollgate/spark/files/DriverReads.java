@@ -6,6 +6,7 @@ import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.spark.write.PartitionLinks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -164,7 +165,8 @@ public record DriverReads(SparkSession session, Settings settings) {
             Configuration conf = session.sessionState().newHadoopConf();
             Path path = Plans.qualified(new Path(pattern), conf);
             return Scala.list(SparkHadoopUtil.get().globPathIfNecessary(path.getFileSystem(conf), path)).stream()
-                    .map(settings.folders()::residencyUnder)
+                    .flatMap(match -> Stream.concat(Stream.of(match), PartitionLinks.under(match).stream()))
+                    .map(settings.folders()::residencyOfCopy)
                     .reduce(settings.folders().residencyUnder(path), Residency::and);
         } catch (IllegalArgumentException | IOException | UncheckedIOException noPath) {
             return Residency.ANYWHERE;

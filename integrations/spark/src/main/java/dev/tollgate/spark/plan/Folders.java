@@ -102,16 +102,26 @@ public record Folders(List<Folder> all, String home) {
 
     /** Refuses to read a Delta log as plain files if its table has a stricter folder, whose least and greatest values it holds. */
     public void checkNoLogOfStricterRows(Path file) {
-        String path = Folder.normal(file);
-        int log = path.indexOf("/_delta_log/");
-        if (log >= 0) {
-            Residency values =
-                    residencyUnder(new Path(path.substring(0, log + 1))).ofAggregates();
-            if (!values.isKeptBy(of(file))) {
-                throw new PlacementException(values + " " + file
-                        + " may hold their least and greatest values. Read the table through Delta.");
-            }
+        Residency values = ofLoggedValues(file);
+        if (!values.isAnywhere() && !values.isKeptBy(of(file))) {
+            throw new PlacementException(
+                    values + " " + file + " may hold their least and greatest values. Read the table through Delta.");
         }
+    }
+
+    /** The rules that a copy of a file or folder would have to keep. */
+    public Residency residencyOfCopy(Path path) {
+        return residencyUnder(path).and(ofLoggedValues(path));
+    }
+
+    private Residency ofLoggedValues(Path file) {
+        if (residency().isAnywhere()) {
+            return Residency.ANYWHERE;
+        }
+        return Residency.all(Stream.of(Folder.normal(file), RealPaths.real(file))
+                        .filter(path -> path.contains("/_delta_log/"))
+                        .map(path -> residencyUnder(new Path(path.substring(0, path.indexOf("/_delta_log/") + 1)))))
+                .ofAggregates();
     }
 
     /** Refuses a read that passes no relay, unless the driver's site has a copy. */

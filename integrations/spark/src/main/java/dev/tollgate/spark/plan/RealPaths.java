@@ -72,7 +72,7 @@ final class RealPaths {
                 .toList();
     }
 
-    private static String real(Path path) {
+    static String real(Path path) {
         String normal = Folder.normal(path);
         return normal.startsWith("file:")
                 ? "file:"

@@ -7,6 +7,7 @@ import java.util.WeakHashMap;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.Attribute;
 import org.apache.spark.sql.catalyst.expressions.ExprId;
+import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.expressions.OuterReference;
 import org.apache.spark.sql.catalyst.expressions.SessionWindow;
@@ -110,11 +111,11 @@ public final class Summaries {
                 && !part.aggregateExpressions().exists(call -> call.mode().equals(Final$.MODULE$));
     }
 
-    /** The greatest of some lists, or of texts that were made from them, holds many rows. */
+    /** The greatest of some lists, or of texts that were made from them, holds many rows. So does such a group key. */
     private static boolean picksGatheredValues(Aggregate whole) {
-        return calls(whole)
-                        .anyMatch(call ->
-                                !UnsafeRow.isFixedLength(call.dataType()) && !(call.dataType() instanceof DecimalType))
+        return Stream.concat(calls(whole), Scala.list(whole.groupingExpressions()).stream())
+                        .map(Expression::dataType)
+                        .anyMatch(type -> !UnsafeRow.isFixedLength(type) && !(type instanceof DecimalType))
                 && gathersValues(whole);
     }
 

@@ -9,10 +9,10 @@ import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.Path;
 
 /** Finds a table's partitions that are symbolic links. A write follows them, and only its rows say which it will reach. */
-final class PartitionLinks {
+public final class PartitionLinks {
     private PartitionLinks() {}
 
-    static List<Path> under(Path table) {
+    public static List<Path> under(Path table) {
         List<Path> links = new ArrayList<>();
         List<File> level = Folder.normal(table).startsWith("file:")
                 ? List.of(new File(table.toUri().getPath()))

@@ -179,6 +179,7 @@ class CutterTest {
             strings = {
                 "SELECT sum(id) FROM counted GROUP BY session_window(timestamp_seconds(k), '1 hour')",
                 "SELECT max(a) FROM (SELECT collect_list(id) a FROM counted)",
+                "SELECT a, count(*) FROM (SELECT collect_list(id) a FROM counted) GROUP BY a",
                 "SELECT min(string(a)) FROM (SELECT k, collect_set(id) a FROM counted GROUP BY k)",
                 "SELECT max(a) FROM (SELECT collect_list(id) OVER (PARTITION BY k) a FROM counted)"
             })
