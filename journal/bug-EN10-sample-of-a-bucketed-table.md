@@ -1,6 +1,6 @@
 # EN10. A seeded sample of a bucketed table picks other rows
 
-Status: fixed
+Status: open
 
 The sum of `spark.table("t").cache().sample(0.1, 3)` differs from plain Spark's on the same files. So does `TABLESAMPLE ... REPEATABLE` under a `GROUP BY` of the bucket's column.
 
@@ -8,10 +8,10 @@ The sum of `spark.table("t").cache().sample(0.1, 3)` differs from plain Spark's 
 
 **Cause.** The extension's `Rules` turn bucketed reads off, where plain Spark has a partition for each bucket.
 
-**Fix.** Spark plans with buckets again. A scan that reads by bucket keeps its partitions, and runs whole at one site. If nothing depends on the partitions, the cutter turns the buckets off and adds the shuffles, so such a query still runs folder by folder.
+**Right.** Plain Spark's rows.
 
-**What lost,** by argument. To turn the setting on only for some statements races with the session's other threads, and cannot know that a plan will become an RDD.
+**A fix that was undone.** Spark planned with buckets, and where nothing depended on the partitions, the cutter turned them off and ran `EnsureRequirements` again. The case and 22 other statements then matched plain Spark.
+But a tester that was a model showed worse: Spark drops a `repartition` or `CLUSTER BY` that the buckets satisfy, and nothing put it back, so `dropDuplicates` kept other rows. Sums of restricted shards could no longer be cached, either.
+The choice must be made before Spark plans, for each relation, and a plan does not say that it will become an RDD.
 
-**Cost.** A cache, RDD or sample of a sharded, bucketed table reads all its files at one site.
-
-**Tests.** `BucketsTest`, and `Layouts` in `testing/spark/run leases`.
+**Expected failure.** `testing/bugs/run --scripts EN10` shows it.

@@ -26,7 +26,8 @@ final class Rules {
             "spark.databricks.delta.optimizeMetadataQuery.enabled",
             "spark.sql.adaptive.enabled",
             "spark.sql.optimizer.dynamicPartitionPruning.enabled",
-            "spark.sql.optimizer.runtime.bloomFilter.enabled");
+            "spark.sql.optimizer.runtime.bloomFilter.enabled",
+            "spark.sql.sources.bucketing.enabled");
 
     private Rules() {}
 

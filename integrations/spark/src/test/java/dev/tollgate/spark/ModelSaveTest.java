@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.files.JobGate;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Every write is refused, as it asks for admission, for the session's bad value. */
 class ModelSaveTest {
+    private static final String PIPELINE = "{\"class\":\"pyspark.ml.pipeline.Pipeline\"}";
+
     @TempDir
     static Path lake;
 
@@ -72,7 +75,7 @@ class ModelSaveTest {
         assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/metadata"));
 
         new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
-        writeMetadata("new");
+        writeMetadata(PIPELINE);
         assertRefusalLeaves("old", () -> new Tokenizer().save(model + "/stages/0"));
     }
 
@@ -87,6 +90,30 @@ class ModelSaveTest {
 
         assertRefusalLeaves("new", () -> new Tokenizer().save(model + "/stages/0"));
         assertRefusalLeaves("new", () -> spark.range(1).write().json(model + "/scores"));
+    }
+
+    @Test
+    void aLaterRefusalDoesNotUndoASaveFromPython() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata(PIPELINE);
+
+        assertRefusalLeaves(PIPELINE, () -> new Tokenizer().save(model + "/evaluator"));
+    }
+
+    @Test
+    void theFirstWriteOfAnyPythonWriterIsPartOfItsSave() {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+
+        assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/data"));
+    }
+
+    @Test
+    @KnownBug("NEW2278")
+    void aLaterWriteOfAnyPythonWriterIsPartOfItsSave() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata("new");
+
+        assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/data"));
     }
 
     private void writeMetadata(String text) throws IOException {

@@ -77,8 +77,8 @@ final class Permit {
         }
 
         /** Returns how many of those bytes are not to be charged again. */
-        long excuse(long repeatedBytes) {
-            return links.isEmpty() ? 0 : recent.excuse(repeatedBytes, allowedBytes);
+        long excuse(String file, @Nullable String range, int version) {
+            return links.isEmpty() ? 0 : recent.excuse(file, range, version, allowedBytes);
         }
 
         /** The site whose copy it reads. */

@@ -8,7 +8,6 @@ import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A reader's request, on its way along a route of its permit, and charged to its query.
@@ -58,7 +57,7 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
                     return forwarder.fetch(read, over);
                 })
                 .map(content -> versioned(content, read))
-                .map(content -> charged(content, content.dataBytes(read), route, resumed))
+                .map(content -> charged(content, content.dataBytes(read), route))
                 .andThen(opened ->
                         route.opened(opened.succeeded() ? opened.result().dataBytes(read) : 0));
     }
@@ -74,11 +73,10 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
         return content;
     }
 
-    private Content charged(Content content, long bytes, Permit.Route route, RecentReads.@Nullable Resumption resumed) {
+    private Content charged(Content content, long bytes, Permit.Route route) {
         int version = content.headers().getOrDefault("ETag", "").hashCode();
-        long free = resumed != null && resumed.version() == version && content.status() == 206
-                ? route.excuse(Math.min(bytes, resumed.repeatedBytes()))
-                : 0;
+        long free =
+                content.status() == 206 ? Math.min(bytes, route.excuse(path, request.getHeader("Range"), version)) : 0;
         try {
             route.charge(bytes - free);
         } catch (ReadRefusal refusal) {
@@ -87,13 +85,13 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
         }
         ByteRange asked = new ByteRange(ByteRange.startOf(content.headers().get("Content-Range")), bytes);
         // A retry can arrive before the news that its reader has left this read.
-        var sent = new RecentReads.Sent(path.hashCode(), version, asked, bytes);
+        var sent = new RecentReads.Sent(path.hashCode(), version, asked, bytes, true);
         if (bytes > 0) {
             route.recentReads().add(sent);
         }
-        return content.metered(bytes, route::delivered, unsent -> {
-            route.refund(Math.min(unsent, bytes - free));
-            route.recentReads().end(sent, unsent);
-        });
+        return content.metered(
+                bytes,
+                route::delivered,
+                unsent -> route.refund(Math.min(route.recentReads().end(sent, unsent), bytes - free)));
     }
 }

@@ -10,16 +10,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class RecentReads {
     /** A read of that file's {@code asked} bytes, of which it has sent {@code sentBytes}, or will if it is still open. Hashes stand for the name and the ETag. */
-    record Sent(int file, int version, ByteRange asked, long sentBytes) {}
+    record Sent(int file, int version, ByteRange asked, long sentBytes, boolean open) {}
 
     /** A request for the rest of such a read, which asks for {@code repeatedBytes} a second time. */
-    record Resumption(int version, long repeatedBytes) {}
+    record Resumption(int version, long repeatedBytes, boolean ofOpenRead) {}
 
     private static final int MOST_READS = 16;
 
     private final Deque<Sent> latest = new ArrayDeque<>();
     private long excusedBytes;
     private boolean anyResumed;
+
+    /** Excused as if open reads would send them. If those then end early, the same bytes must not be given back too. */
+    private long advancedBytes;
 
     synchronized void add(Sent read) {
         latest.addFirst(read);
@@ -28,9 +31,13 @@ final class RecentReads {
         }
     }
 
-    synchronized void end(Sent read, long unsentBytes) {
+    /** Returns how many of the unsent bytes are to be given back. */
+    synchronized long end(Sent read, long unsentBytes) {
         latest.remove(read);
-        add(new Sent(read.file, read.version, read.asked, read.sentBytes - unsentBytes));
+        add(new Sent(read.file, read.version, read.asked, read.sentBytes - unsentBytes, false));
+        long settled = Math.min(advancedBytes, unsentBytes);
+        advancedBytes -= settled;
+        return unsentBytes - settled;
     }
 
     /** Null unless the range begins within what one of them sent, and goes on to its end. */
@@ -45,7 +52,7 @@ final class RecentReads {
                     && rest.length() > 0
                     && rest.from() + rest.length() == end) {
                 anyResumed = true;
-                return new Resumption(read.version, sentTo - rest.from());
+                return new Resumption(read.version, sentTo - rest.from(), read.open);
             }
         }
         return null;
@@ -60,8 +67,13 @@ final class RecentReads {
         return Math.min(bytes, mostBytes - excusedBytes);
     }
 
-    synchronized long excuse(long bytes, long mostBytes) {
-        long free = excusable(bytes, mostBytes);
+    synchronized long excuse(String file, @Nullable String range, int version, long mostBytes) {
+        Resumption resumed = resumedBy(file, range);
+        if (resumed == null || resumed.version != version) {
+            return 0;
+        }
+        long free = excusable(resumed.repeatedBytes, mostBytes);
+        advancedBytes += resumed.ofOpenRead ? free : 0;
         excusedBytes += free;
         return free;
     }

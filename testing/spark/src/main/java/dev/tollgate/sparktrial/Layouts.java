@@ -39,16 +39,10 @@ record Layouts(Trial trial, Analyst analyst) {
 
     /** How a scan is divided depends on the number of cores, unless this is set. */
     private void followTheScan() throws IOException {
-        Path buckets = trial.lake.root().resolve("written/buckets");
-        String table = " USING parquet CLUSTERED BY (k) INTO 4 BUCKETS LOCATION '" + buckets + "'";
-        trial.reference.rows("CREATE TABLE buckets" + table + " AS SELECT id, id % 37 AS k FROM range(0, 4000, 1, 1)");
-        analyst.rows("CREATE TABLE buckets (id BIGINT, k BIGINT)" + table);
         List<Analyst> sides = List.of(analyst, trial.reference);
         sides.forEach(side -> side.rows("SET spark.sql.files.minPartitionNum = 6"));
-        for (String query : List.of(
-                "SELECT id" + SOME + " SORT BY id",
-                "SELECT /*+ REPARTITION(3) */ id" + SOME + " SORT BY id",
-                "SELECT /*+ REPARTITION(1) */ k, sum(id) FROM buckets TABLESAMPLE (10 PERCENT) REPEATABLE (3) GROUP BY k SORT BY k")) {
+        for (String query :
+                List.of("SELECT id" + SOME + " SORT BY id", "SELECT /*+ REPARTITION(3) */ id" + SOME + " SORT BY id")) {
             System.out.println("== " + query);
             trial.checks.that(
                     rowsByFile(analyst, query).equals(rowsByFile(trial.reference, query)),

@@ -70,8 +70,7 @@ public final class Cutter {
 
     private List<Fragment> cut(SparkPlan whole, Need need) {
         Plans.nodes(whole).forEach(Steps::check);
-        boolean needsOnlyRows = need == Need.ROWS && Plans.nodes(whole).allMatch(step -> Steps.need(step) == Need.ROWS);
-        SparkPlan plan = withLimitsPushedDown(needsOnlyRows ? Buckets.avoided(whole) : whole);
+        SparkPlan plan = withLimitsPushedDown(whole);
         add(kindOf(plan, need), plan, need);
         return made;
     }
@@ -113,7 +112,7 @@ public final class Cutter {
             fragment.feed(shuffle.child(), shared(shuffle, below));
         } else if (step instanceof FileSourceScanExec) {
             Scan scan = scan(step);
-            scan.keepsPartitions |= Buckets.areReadBy(step) || (need != Need.ROWS && fragment.kind != Kind.SPLIT);
+            scan.keepsPartitions |= need != Need.ROWS && fragment.kind != Kind.SPLIT;
             if (!fragment.scans.contains(scan)) {
                 fragment.scans.add(scan);
             }
@@ -170,7 +169,7 @@ public final class Cutter {
     /** Whether it gives the same rows however its one scan is divided. */
     private boolean splits(SparkPlan step) {
         if (step instanceof FileSourceScanExec) {
-            return !Buckets.areReadBy(step);
+            return true;
         }
         SparkPlan streamed = streamedChild(step);
         return (Steps.runsOnEachShard(step) || isPartial(step))
@@ -190,7 +189,6 @@ public final class Cutter {
     private static boolean needsOneSite(SparkPlan step) {
         SparkPlan streamed = step instanceof Exchange ? null : streamedChild(step);
         return Steps.joinsLargeTables(step)
-                || Buckets.areReadBy(step)
                 || Steps.need(step) != Need.ROWS
                 || (streamed != null && needsOneSite(streamed));
     }

@@ -112,23 +112,6 @@ public final class Scan {
         }
     }
 
-    static FileSourceScanExec withoutBuckets(FileSourceScanExec step) {
-        var copy = step.copy(
-                step.relation(),
-                step.stream(),
-                step.output(),
-                step.requiredSchema(),
-                step.partitionFilters(),
-                step.optionalBucketSet(),
-                Option.empty(),
-                step.dataFilters(),
-                step.tableIdentifier(),
-                true);
-        copy.copyTagsFrom(step);
-        copy.setTagValue(PLANNED, step.getTagValue(PLANNED).getOrElse(() -> step));
-        return copy;
-    }
-
     /** As in Spark, a subquery's value only leaves out partitions of what was listed without it. */
     private static Iterator<PartitionDirectory> partitions(FileSourceScanExec step) {
         FileSourceScanExec planned = step.getTagValue(PLANNED).getOrElse(() -> step);
@@ -178,7 +161,7 @@ public final class Scan {
 
     /** Spark's own scan, with more options. */
     public FileSourceScanExec readAll(Map<String, String> options) {
-        return read(files, options, true);
+        return read(files, options);
     }
 
     /** With the scan's options. */
@@ -206,10 +189,6 @@ public final class Scan {
     }
 
     FileSourceScanExec read(List<File> chosen, Map<String, String> more) {
-        return read(chosen, more, false);
-    }
-
-    private FileSourceScanExec read(List<File> chosen, Map<String, String> more, boolean knowsBuckets) {
         HadoopFsRelation whole = step.relation();
         scala.collection.immutable.Map<String, String> options = whole.options();
         for (Map.Entry<String, String> option : more.entrySet()) {
@@ -219,7 +198,7 @@ public final class Scan {
                 new Index(chosen, whole.partitionSchema()),
                 whole.partitionSchema(),
                 whole.dataSchema(),
-                knowsBuckets ? whole.bucketSpec() : Option.empty(),
+                Option.empty(),
                 whole.fileFormat(),
                 options,
                 whole.sparkSession());
@@ -229,10 +208,10 @@ public final class Scan {
                 step.output(),
                 step.requiredSchema(),
                 step.partitionFilters(),
-                knowsBuckets ? step.optionalBucketSet() : Option.empty(),
-                step.optionalNumCoalescedBuckets(),
+                Option.empty(),
+                Option.empty(),
                 step.dataFilters(),
                 step.tableIdentifier(),
-                !step.bucketedScan());
+                true);
     }
 }

@@ -158,7 +158,7 @@ public final class Steps {
 
     static void check(SparkPlan step) {
         boolean unknownSource = step instanceof FileSourceScanExec scan
-                ? scan.stream().isDefined()
+                ? scan.stream().isDefined() || scan.bucketedScan()
                 : step.children().isEmpty() && !isKnown(step);
         if (unknownSource) {
             throw unknownSource(step.nodeName());

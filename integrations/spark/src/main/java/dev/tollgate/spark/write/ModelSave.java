@@ -1,16 +1,21 @@
 package dev.tollgate.spark.write;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Residency;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Path;
@@ -34,8 +39,15 @@ public record ModelSave(FileSystem files, Path model, File backup, boolean fromP
     /** Between that class and this one are a file system and its guard. */
     private static final int MOST_FRAMES_TO_OVERWRITE = 12;
 
-    private static final Pattern PYTHON_PARTS = Pattern.compile(
-            "(metadata|stages|estimator|evaluator|bestModel|subModels|classifier|model_\\d+|epm_[^/]+)/.*");
+    /** The parts that PySpark's writers add, by the start of the class's name in the metadata. */
+    private static final Map<String, String> PYTHON_PARTS = Map.of(
+            "pyspark.ml.pipeline.",
+            "stages",
+            "pyspark.ml.tuning.",
+            "estimator|evaluator|bestModel|subModels|epm_.+",
+            "pyspark.ml.classification.OneVsRest",
+            "classifier|model_\\d+");
+
     private static final ThreadLocal<ModelSave> LAST = new ThreadLocal<>();
 
     /** A save, and that of each model within it, begins by asking whether its folder exists. */
@@ -81,10 +93,29 @@ public record ModelSave(FileSystem files, Path model, File backup, boolean fromP
         return path.startsWith(root)
                 && (withinWriter
                         || (fromPython
-                                && PYTHON_PARTS
-                                        .matcher(path.substring(root.length()))
-                                        .matches()
-                                && !exists(folder)));
+                                && !exists(folder)
+                                && isPythonsPart(StringUtils.substringBefore(path.substring(root.length()), "/"))));
+    }
+
+    /** A later write into the folder of a finished model must not undo its save. */
+    private boolean isPythonsPart(String name) {
+        Path metadata = new Path(model, "metadata");
+        if (!exists(metadata)) {
+            return name.equals("metadata") || !exists(model);
+        }
+        String text = Failable.get(() -> textOf(metadata));
+        return PYTHON_PARTS.entrySet().stream()
+                .anyMatch(parts -> text.contains("\"class\":\"" + parts.getKey()) && name.matches(parts.getValue()));
+    }
+
+    private String textOf(Path folder) throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (FileStatus part : files.listStatus(folder, file -> file.getName().startsWith("part-"))) {
+            try (InputStream bytes = files.open(part.getPath())) {
+                text.append(new String(bytes.readAllBytes(), UTF_8));
+            }
+        }
+        return text.toString();
     }
 
     private void copyOldModel() {
