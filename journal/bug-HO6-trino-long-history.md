@@ -15,3 +15,5 @@ After a failure, the history is tried once a minute. Meanwhile the router asks a
 
 **Cost.** Until a cluster has been seen to run a query, a sweep takes eight small requests. Without the history, a repeated post does not take over the first one's lease,
 and a query that starts and ends between two sweeps, and whose event is lost, is cancelled at `start_timeout_s` instead of completed.
+
+The first case was run again on real processes, and holds.
