@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.files.JobGate;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -52,6 +53,7 @@ class ResidencyTest {
 
     @Test
     void sparkDoesNotTurnRestrictedRowsIntoConstants() {
+        assertThatThrownBy(() -> spark.table("hr").groupBy().pivot("name")).hasMessageContaining(REFUSAL);
         assertThatThrownBy(() -> spark.table("hr").transpose()).hasMessageContaining(REFUSAL);
         assertThatThrownBy(() -> spark.sql("BEGIN FOR r AS SELECT * FROM hr DO SELECT r.salary; END FOR; END"))
                 .hasMessageContaining(REFUSAL);
@@ -102,5 +104,37 @@ class ResidencyTest {
         spark.sql("CREATE TABLE years (name STRING, salary INT) USING csv LOCATION '" + lake + "/h*/2026'");
         assertThatThrownBy(() -> spark.sql("ANALYZE TABLE years COMPUTE STATISTICS FOR COLUMNS salary"))
                 .hasMessageContaining(REFUSAL);
+    }
+
+    @Test
+    void aPartitionThatIsASymbolicLinkHasTheRulesOfWhereItLeads() throws IOException {
+        Path table = lake.resolve("hr/linked");
+        Files.createDirectories(table.resolve("y=0"));
+        Path link = Files.createDirectories(table.resolve("y=1")).resolve("m=2");
+        var append = spark.sql("SELECT name, 1 AS y, 2 AS m FROM hr")
+                .write()
+                .mode("append")
+                .partitionBy("y", "m");
+
+        Files.createSymbolicLink(link, Files.createDirectories(lake.resolve("own/moved")));
+        assertThatThrownBy(() -> append.json(table.toString())).hasMessageContaining(REFUSAL);
+
+        Files.delete(link);
+        Files.createSymbolicLink(link, Files.createDirectories(lake.resolve("copied/moved")));
+        assertThatThrownBy(() -> append.json(table.toString())).hasMessageContaining("is kept at [fra, sin]");
+    }
+
+    @Test
+    void noSchemaIsInferredThroughALinkedPartition() throws IOException {
+        Path table = Files.createDirectories(lake.resolve("own/inferred"));
+        Files.createSymbolicLink(table.resolve("y=1"), file.getParent());
+
+        assertThatThrownBy(() -> spark.read().csv(table.toString())).hasMessageContaining("to infer the schema");
+    }
+
+    @Test
+    @KnownBug("NEW2274")
+    void aRestrictedFileIsNotAddedAsAnArtifact() {
+        assertThatThrownBy(() -> spark.addArtifact(file.toString(), "a.jar")).hasMessageContaining(REFUSAL);
     }
 }

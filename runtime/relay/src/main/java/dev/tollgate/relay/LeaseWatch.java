@@ -22,7 +22,7 @@ final class LeaseWatch {
     /** Reads that come in bursts should not each wait for the cluster. */
     static final long FOLLOW_IDLE_MS = 10_000;
 
-    /** A query that reads nothing is asked about only to learn when its traffic may be forgotten. */
+    /** A query whose promised time has run out is asked about only to learn when its traffic may be forgotten. */
     private static final long DORMANT_REFRESH_MS = 30_000;
 
     private final Records.Holder holder;
@@ -82,7 +82,7 @@ final class LeaseWatch {
             }
             return false;
         }
-        if (now - askedAtMs >= (isFollowed() ? Math.min(REFRESH_MS, heldUntilMs - now) : DORMANT_REFRESH_MS)) {
+        if (now - askedAtMs >= (isHeld() ? Math.min(REFRESH_MS, heldUntilMs - now) : DORMANT_REFRESH_MS)) {
             refresh();
         }
         return true;
@@ -105,7 +105,7 @@ final class LeaseWatch {
         return asking;
     }
 
-    private record Held(Decision.Admission admission, double remainingS) {}
+    private record Held(Decision.Admission admission, Lease lease) {}
 
     private static Held held(QueryRecord record) {
         Lease lease = record.lease();
@@ -118,15 +118,19 @@ final class LeaseWatch {
                     "The lease of " + record.id() + " is "
                             + lease.state().name().toLowerCase(Locale.ROOT) + ".");
         }
-        return new Held(admission, lease.remainingS());
+        return new Held(admission, lease);
     }
 
     private synchronized Permit hear(Held held, Query query, long sentMs) {
         if (permit == null) {
             permit = permits.issue(
-                    query, held.admission.placement(), Rank.of(query, held.admission, topologies.estate()));
+                    query,
+                    held.admission.placement(),
+                    Rank.of(query, held.admission, topologies.estate()),
+                    held.lease.line(),
+                    topologies.prices());
         }
-        heldUntilMs = sentMs + (long) (1000 * held.remainingS);
+        heldUntilMs = sentMs + (long) (1000 * held.lease.remainingS());
         awaitsAnswer = false;
         refused = false;
         return permit;

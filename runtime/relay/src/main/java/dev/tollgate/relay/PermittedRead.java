@@ -44,7 +44,8 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
 
     /** The reader's next request may reach another copy, so with several it needs an ETag that they can share. */
     private Future<Content> open(Permit.Route route, boolean severalCopies) {
-        Read asked = Read.of(request, route.open(), path);
+        RecentReads.Resumption resumed = route.recentReads().resumedBy(path, request.getHeader("Range"));
+        Read asked = Read.of(request, route.open(resumed == null ? 0 : resumed.repeatedBytes()), path);
         Read read = severalCopies ? asked : asked.ofOneCopy();
         return Future.succeededFuture()
                 .compose(nothing -> {
@@ -72,13 +73,25 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
         return content;
     }
 
-    private static Content charged(Content content, long bytes, Permit.Route route) {
+    private Content charged(Content content, long bytes, Permit.Route route) {
+        int version = content.headers().getOrDefault("ETag", "").hashCode();
+        long free =
+                content.status() == 206 ? Math.min(bytes, route.excuse(path, request.getHeader("Range"), version)) : 0;
         try {
-            route.charge(bytes);
+            route.charge(bytes - free);
         } catch (ReadRefusal refusal) {
             content.body().close();
             throw refusal;
         }
-        return content.metered(bytes, route::delivered, route::refund);
+        ByteRange asked = new ByteRange(ByteRange.startOf(content.headers().get("Content-Range")), bytes);
+        // A retry can arrive before the news that its reader has left this read.
+        var sent = new RecentReads.Sent(path.hashCode(), version, asked, bytes, true);
+        if (bytes > 0) {
+            route.recentReads().add(sent);
+        }
+        return content.metered(
+                bytes,
+                route::delivered,
+                unsent -> route.refund(Math.min(route.recentReads().end(sent, unsent), bytes - free)));
     }
 }
