@@ -10,6 +10,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -52,6 +53,51 @@ class WithdrawalsTest {
         Decided job = cell.history.find("job");
         assertThat(job.decision() instanceof Decision.Rejection no ? no.reason() : Holder.of(job.query()))
                 .isEqualTo(outcome);
+    }
+
+    /** Each step's request is answered at once, so a holder that sends no more has gone. */
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        a second holder takes the place of one that has gone | a | 1  | b | 10 | b
+        it may have come before the first was missed         | a | 1  | b | 2  | b
+        a holder that still asks keeps its place             | a | 30 | b | 2  | a
+        a caller with no name asks for the named query       | a | 1  |   | 2  | a
+        a submit that can only conflict gets nobody room     |   | 1  | b | 2  |
+        """)
+    void roomGoesOnlyToAHolderThatAsks(
+            String name, String first, int untilS, String second, int fromS, String admitted) {
+        cell.submit(0, query("busy"), 20);
+        for (int atS = 1; atS < 30; atS++) {
+            cell.runUntil(atS);
+            if (atS <= untilS) {
+                poll(first, 0);
+            }
+            if (atS >= fromS) {
+                poll(second, 0);
+            }
+        }
+
+        Decided job = cell.history.find("job");
+        assertThat(job == null ? null : Holder.of(job.query())).isEqualTo(admitted);
+    }
+
+    @Test
+    void anotherHoldersOpenRequestTakesOverFromOneThatHasGone() {
+        cell.submit(0, query("busy"), 20);
+        cell.runUntil(1);
+        poll("a", 2000);
+        poll("b", 60_000);
+        cell.runUntil(21);
+
+        assertThat(Holder.of(cell.history.find("job").query())).isEqualTo("b");
+    }
+
+    private void poll(String holder, long timeoutMs) {
+        Query job = query("job").withMaxWaitS(100);
+        cell.leader.request(
+                new Request.Submit(holder == null ? job : Holder.named(job, holder), timeoutMs),
+                unheard -> {},
+                cell.now());
     }
 
     private static Query query(String id) {

@@ -50,6 +50,11 @@ public final class Attendance {
         return expectedBy;
     }
 
+    /** {@link Timeline#NEVER} while a request is open. */
+    public long expectedBy() {
+        return expectedBy;
+    }
+
     public boolean isAbsent(long now) {
         return now >= expectedBy;
     }
