@@ -1,6 +1,6 @@
 # KN53. `TABLE(sequence(...))` with no schema is refused
 
-Status: open
+Status: fixed
 
 Through the Trino gateway, in a session with no schema, a select from `TABLE(sequence(...))` is refused, though it is valid SQL. `system.builtin.sequence` runs.
 
@@ -8,6 +8,7 @@ Through the Trino gateway, in a session with no schema, a select from `TABLE(seq
 
 **Cause.** The gateway takes a table function's name for a table's, and cannot qualify it. [NEW191](bug-NEW191-trino-sequence-without-a-schema.md) called that no bug.
 
-**Right.** It runs. No fix was tried.
+**Fix.** If a statement calls `sequence` or `exclude_columns` by its short name, the router finds its tables itself, in `Relations`, and ignores the gateway's list. The gateway has parsed the SQL by then, so it is valid.
+That also serves a session whose schema the catalog lacks. It was once too risky, but the clusters now enforce residency, so a missed name cannot leak.
 
-**Expected failure.** `testing/bugs/run --scripts KN53` shows it.
+**Test.** `RoutingByAllowedSitesTest.aBuiltInTableFunctionNeedsNoSchema`.

@@ -1,6 +1,6 @@
 # NEW191. `TABLE(sequence(...))` is refused in a session with no schema
 
-Status: not a bug
+Status: fixed
 
 **Found by.** A tester that was a model, as a lead.
 
@@ -10,4 +10,4 @@ Status: not a bug
 
 **What changed.** The refusal and the manual name the cure, `system.builtin.sequence`, which ran on real servers with no schema and with an unknown one.
 
-**Test.** `ResidencyTest.aNameThatTheGatewayCannotPlaceIsRefusedWithTheCure`.
+**Later.** It was a bug after all, and is fixed as [KN53](bug-KN53-trino-sequence-refused.md).

@@ -30,6 +30,7 @@ final class OmittedTables {
     private static final Set<String> BEFORE_TABLE = Set.of("from", "join", "table", "using");
     private static final Set<String> BEFORE_TABLE_OR_COLUMN = Set.of(",", "(");
 
+    private static final Set<String> BUILT_INS = Set.of("sequence", "exclude_columns");
     private static final Set<String> GRANTS = Set.of("Grant", "Deny", "Revoke", "ShowGrants");
     private static final Set<String> MADE = Set.of("table", "view");
     private static final Set<String> BEFORE_MADE = Set.of("create", "replace", "materialized");
@@ -49,6 +50,7 @@ final class OmittedTables {
     /** Named in a grant, or renamed. */
     final Set<String> schemas = new HashSet<>();
 
+    private final Set<String> withNames = new HashSet<>();
     private final Statement statement;
     private final List<String> tokens;
 
@@ -74,9 +76,7 @@ final class OmittedTables {
         findTargets();
         findGranted();
         findLiked();
-        if (!statement.catalog().isEmpty() && !statement.schema().isEmpty()) {
-            findShadowed();
-        }
+        findShadowed();
     }
 
     private void matchBrackets() {
@@ -130,6 +130,22 @@ final class OmittedTables {
         Matcher schema = NAMED_SCHEMA.matcher(arguments);
         Matcher table = NAMED_TABLE.matcher(arguments);
         return schema.find() && table.find() ? schema.group(1) + "." + table.group(1) : "*";
+    }
+
+    /** The tables and functions that it reads, if it calls a built-in table function by its short name. Otherwise null. */
+    @Nullable
+    Set<String> besideBuiltIns() {
+        Set<String> names = new HashSet<>();
+        boolean callsOne = false;
+        for (int position : Relations.positionsIn(tokens)) {
+            List<String> parts = parts(position);
+            if (parts.size() == 1 && after(position).equals("(")) {
+                callsOne |= BUILT_INS.contains(parts.get(0));
+            } else if (parts.size() > 1 || !withNames.contains(parts.get(0))) {
+                names.add(qualified(parts));
+            }
+        }
+        return callsOne ? names : null;
     }
 
     /** Every name that stands where a table could. It is for SQL that the gateway has not parsed. */
@@ -295,6 +311,10 @@ final class OmittedTables {
                 scopes.computeIfAbsent(name(i), name -> new ArrayList<>()).add(new Scope(from, closers[openers[i]]));
                 definitions.add(i);
             }
+        }
+        withNames.addAll(scopes.keySet());
+        if (statement.catalog().isEmpty() || statement.schema().isEmpty()) {
+            return;
         }
         for (int i = 0; i < tokens.size(); i++) {
             if (!definitions.contains(i) && !at(i + 1).equals(".") && isOutside(i, scopes.get(name(i)))) {

@@ -42,6 +42,7 @@ record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, S
                 restrictedAt = restrictedAt.union(Sites.of(shard.allowedSites()));
             }
         }
+        requireOwnStorage(entries, everythingAt, config);
         return new Residency(
                 catalog, rules, RulesText.digest(rules), !everythingAt.equals(Sites.ALL), everythingAt, restrictedAt);
     }
@@ -72,6 +73,17 @@ record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, S
                     "catalog",
                     "gives allowed_sites to '" + name + "', which is not how Trino names a table."
                             + " Write catalog.schema.table, catalog.schema.* or catalog.*, with no quotes.");
+        }
+    }
+
+    /** Otherwise the rules would deny all but the most restricted tables. */
+    private static void requireOwnStorage(Map<String, Rule> entries, Sites everythingAt, ResidencyConfig config) {
+        if (config.exemptions().ownStorage().isEmpty()
+                && entries.values().stream().anyMatch(rule -> !rule.readAt().equals(everythingAt))) {
+            throw new InvalidInputException(
+                    "residency.own_storage",
+                    "is missing, and the catalog's tables differ in allowed_sites. List those that share no files"
+                            + " with a more restricted table. See docs/trino-residency.md.");
         }
     }
 

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record ResidencyConfig(List<List<String>> metastores, Exemptions exemptions) {
     static final ResidencyConfig NONE =
-            new ResidencyConfig(List.of(), new Exemptions(Set.of(), Set.of(), Set.of(), Set.of()));
+            new ResidencyConfig(List.of(), new Exemptions(Set.of(), Set.of(), Set.of(), Set.of(), Set.of()));
 
     private static final int MOST = 10_000;
 
@@ -32,14 +32,16 @@ public record ResidencyConfig(List<List<String>> metastores, Exemptions exemptio
             @Nullable List<String> administrators,
             @Nullable List<String> safeProperties,
             @Nullable List<String> safeRoutines,
-            @Nullable List<String> passThroughRoutines) {
+            @Nullable List<String> passThroughRoutines,
+            @Nullable List<String> ownStorage) {
         return new ResidencyConfig(
                 distinctCatalogs(Require.entries("metastores", metastores, 1, MOST)),
                 new Exemptions(
                         names("administrators", administrators, UnaryOperator.identity()),
                         names("safe_properties", safeProperties, Catalog::normal),
                         routines("safe_routines", safeRoutines),
-                        routines("pass_through_routines", passThroughRoutines)));
+                        routines("pass_through_routines", passThroughRoutines),
+                        tables("own_storage", ownStorage)));
     }
 
     private static List<List<String>> distinctCatalogs(List<List<String>> metastores) {
@@ -62,15 +64,26 @@ public record ResidencyConfig(List<List<String>> metastores, Exemptions exemptio
         return List.copyOf(all);
     }
 
+    private static Set<String> tables(String field, @Nullable List<String> given) {
+        return matching(
+                field,
+                given,
+                "[^.*]+\\.(\\*|[^.*]+\\.([^.*]+|\\*))",
+                "catalog.schema.table, catalog.schema.* or catalog.*");
+    }
+
     private static Set<String> routines(String field, @Nullable List<String> given) {
-        Set<String> routines = names(field, given, Catalog::normal);
-        for (String routine : routines) {
-            if (!routine.matches("[^.*]+\\.[^.*]+\\.([^.*]+|\\*)")) {
-                throw new InvalidInputException(
-                        field, "has '" + routine + "'. Write catalog.schema.name or catalog.schema.*.");
+        return matching(field, given, "[^.*]+\\.[^.*]+\\.([^.*]+|\\*)", "catalog.schema.name or catalog.schema.*");
+    }
+
+    private static Set<String> matching(String field, @Nullable List<String> given, String pattern, String forms) {
+        Set<String> names = names(field, given, Catalog::normal);
+        for (String name : names) {
+            if (!name.matches(pattern)) {
+                throw new InvalidInputException(field, "has '" + name + "'. Write " + forms + ".");
             }
         }
-        return routines;
+        return names;
     }
 
     private static Set<String> names(String field, @Nullable List<String> given, UnaryOperator<String> normal) {

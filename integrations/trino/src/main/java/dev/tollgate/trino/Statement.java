@@ -37,8 +37,7 @@ record Statement(
         String preparedStatements) {
     private static final Set<String> SIGN_INS = Set.of("/ui/login", "/ui/preview/auth/login");
 
-    private static final String FULL_NAMES =
-            ". Set the session's catalog and schema, or give tables and table functions their full names, such as system.builtin.sequence.";
+    private static final String UNQUALIFIED = "Name not fully qualified";
 
     /** Every post counts unless it is known not to, since many spellings of a path reach Trino's statements. */
     static boolean isIn(JsonNode request) {
@@ -52,10 +51,10 @@ record Statement(
             throw new RoutingRefusal(
                     "The gateway sent no tables. Its operator must set requestAnalyzerConfig.analyzeRequest.");
         }
-        if (parsed.hasNonNull("errorMessage")) {
-            String error = parsed.get("errorMessage").asText();
-            throw new RoutingRefusal("The gateway cannot read the SQL: " + error
-                    + (error.equals("Name not fully qualified") ? FULL_NAMES : ""));
+        boolean unqualified = parsed.path("errorMessage").asText().equals(UNQUALIFIED);
+        if (parsed.hasNonNull("errorMessage") && !unqualified) {
+            throw new RoutingRefusal("The gateway cannot read the SQL: "
+                    + parsed.get("errorMessage").asText());
         }
         // The gateway reports success for what it did not try to parse.
         String type = parsed.path("queryType").asText();
@@ -71,7 +70,7 @@ record Statement(
         parsed.path(parsed.path("catalogSchemas").isEmpty() ? "catalogs" : "catalogSchemas")
                 .forEach(prefix -> prefixes.add(prefix.asText()));
         String login = request.path("trinoRequestUser").path("user").asText("").strip();
-        return new Statement(
+        Statement listed = new Statement(
                 login.isEmpty() ? login : UserMapping.apply(mapping, login),
                 parsed.path("body").asText(),
                 type,
@@ -80,6 +79,20 @@ record Statement(
                 parsed.path("defaultCatalog").asText(""),
                 parsed.path("defaultSchema").asText(""),
                 Objects.requireNonNullElse(preparedStatements, ""));
+        return listed.withoutBuiltIns(unqualified);
+    }
+
+    /** The gateway takes a built-in table function for a table of the session's schema. With no schema, it lists no table. */
+    private Statement withoutBuiltIns(boolean unqualified) {
+        Set<String> read = new OmittedTables(this).besideBuiltIns();
+        if (unqualified
+                && (read == null || read.stream().anyMatch(name -> name.startsWith(".") || name.contains("..")))) {
+            throw new RoutingRefusal(
+                    UNQUALIFIED + ". Set the session's catalog and schema, or give tables their full names.");
+        }
+        return read == null
+                ? this
+                : new Statement(user, sql, type, List.copyOf(read), List.of(), catalog, schema, preparedStatements);
     }
 
     Statement withSql(String other) {

@@ -29,7 +29,7 @@ final class Bench {
             security: {authority: a, certificate: c, key: k}
             catalog: catalog.yaml
             clusters: [{site: fra, url: "http://fra"}, {site: iad, url: "http://iad"}]
-            residency: {metastores: [[hive, ice], [pg]]}
+            residency: {metastores: [[hive, ice], [pg]], own_storage: [hive.*, pg.*]}
             start_timeout_s: 30
             """;
     static final Catalog CATALOG = parse("""

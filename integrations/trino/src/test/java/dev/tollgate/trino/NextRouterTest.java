@@ -5,22 +5,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.model.Lease;
 import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a router does with the leases of the one before it. */
 class NextRouterTest {
     private final Bench bench = new Bench();
 
-    @Test
-    @KnownBug("KN30")
-    void aRestartDuringABriefOutageKillsNoQueryThatIsOlderThanItsLease() {
-        bench.restart("lease_s: 600");
-        bench.fra.list("old", "ann", bench.admit(), "RUNNING", 700, "");
+    /** Trino ends a query at its limit, so the oldest is just below that, less the margin for a kill. */
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            600,   800,   600, false
+            600,   540,   600, true
+            15300, 14400, 600, true
+            15300, 14400, 10,  true
+            """)
+    void aRestartDuringABriefOutageKillsNoQueryThatWasAdmitted(
+            int leaseS, int limitS, int nextLeaseS, boolean admitted) {
+        bench.fra.maxRunTime = limitS + "s";
+        bench.iad.maxRunTime = limitS + "s";
+        bench.restart("lease_s: " + leaseS);
+        String id = bench.admit();
+        if (id != null) {
+            bench.fra.list("old", "ann", id, "RUNNING", limitS - 15, "");
+        }
         bench.pass(1);
         bench.leases.fault = new IllegalStateException("Tollgate is away.");
-        bench.restart("lease_s: 600");
+        bench.restart("lease_s: " + nextLeaseS);
         bench.pass(10);
 
         assertThat(bench.fra.killed).as("the queries that were killed").isEmpty();
+        assertThat(id != null).as("whether it was admitted").isEqualTo(admitted);
     }
 
     /** The identity is made of the router's authority and its first cluster's URL. */

@@ -11,6 +11,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -23,7 +24,8 @@ class ResidencyTest {
     @Property(seed = "11", tries = 300)
     void theRulesAllowWhatTheCatalogAllowsUnderEveryNameOfATable(@ForAll Random random) {
         Catalog catalog = randomCatalog(random);
-        Residency residency = Residency.of(catalog, Bench.parse("metastores: [[a, b], [c]]", ResidencyConfig.class));
+        Residency residency = Residency.of(
+                catalog, Bench.parse("metastores: [[a, b], [c]]\nown_storage: [a.*]", ResidencyConfig.class));
         for (String own : List.of("a", "b", "c")) {
             List<String> sharing = own.equals("c") ? List.of("c") : List.of("a", "b");
             for (String rest : List.of(".s.t", ".s.u", ".r.t", ".r.u", ".s.t$files", ".s.t$history")) {
@@ -46,6 +48,7 @@ class ResidencyTest {
             {metastores: [[hive.sales]]}                      | names of Trino's catalogs
             {metastores: [[hive, ice], [ICE]]}                | repeats ice
             {metastores: [[hive]], safe_routines: [query]}    | catalog.schema.name
+            {metastores: [[hive]], own_storage: [hive.s]}     | catalog.schema.table
             {metastores: [[hive]], administrator: [a]}        | administrator
             """)
     void aFaultyResidencySectionNamesItsFault(String yaml, String named) {
@@ -79,6 +82,13 @@ class ResidencyTest {
         } else {
             assertThat(refusal).hasMessageContainingAll(name, "catalog.schema.table");
         }
+    }
+
+    @Test
+    void tablesThatDifferInAllowedSitesNeedAWordOnTheirStorage() {
+        ResidencyConfig silent = Bench.parse("metastores: [[hive, ice], [pg]]", ResidencyConfig.class);
+
+        assertThatThrownBy(() -> Residency.of(Bench.CATALOG, silent)).hasMessageContaining("residency.own_storage");
     }
 
     private static Catalog randomCatalog(Random random) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Input;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,9 +124,43 @@ class RoutingByAllowedSitesTest {
 
     @Test
     void aNameThatTheGatewayCannotPlaceIsRefusedWithTheCure() {
-        ObjectNode request = request("Query", "SELECT * FROM TABLE(sequence(1, 3))");
+        ObjectNode request = request("Query", "SELECT * FROM TABLE(sequence(1, 3)), orders");
+        request.withObjectProperty("trinoQueryProperties").remove("defaultSchema");
         request.withObjectProperty("trinoQueryProperties").put("errorMessage", "Name not fully qualified");
-        assertThat(bench.route(request).errors()).singleElement().asString().contains("system.builtin.sequence");
+        assertThat(bench.route(request).errors()).singleElement().asString().contains("their full names");
+    }
+
+    /** SEQ stands for a call of sequence by its short name. The catalog does not cover the schema "other". */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            SELECT * FROM SEQ                                                                    |
+            SELECT a, b.c.d FROM SEQ s(n), hive.us.p AS q(a, b) ORDER BY a, b                    | hive.us.p
+            SELECT * FROM (hive.us.p JOIN SEQ USING (a)) JOIN hive.us.q ON f(a, b), hive.us.r    | hive.us.p hive.us.q hive.us.r
+            SELECT * FROM SEQ JOIN hive.us.p ON CASE WHEN a THEN ARRAY[a, b] = c END, hive.us.q  | hive.us.p hive.us.q
+            SELECT extract(day FROM d), a IS DISTINCT FROM b, (TABLE hive.us.p) FROM SEQ         | hive.us.p
+            WITH a AS (SELECT * FROM SEQ), b AS (TABLE hive.us.p) SELECT * FROM a, b, UNNEST(c)  | hive.us.p
+            SELECT * FROM UNNEST(c) WITH ORDINALITY, hive.us.p, (VALUES 1, 2), LATERAL (SELECT 1 FROM SEQ) | hive.us.p
+            SELECT * FROM TABLE(exclude_columns(input => TABLE(hive.us.p), columns => DESCRIPTOR(a, b))) | hive.us.p
+            CREATE TABLE IF NOT EXISTS hive.us.p (a) AS SELECT * FROM SEQ                        | hive.us.p
+            INSERT INTO hive.us.p (a, b) SELECT 1, 2 FROM SEQ                                    | hive.us.p
+            """)
+    void aBuiltInTableFunctionNeedsNoSchema(String sql, String tables) {
+        String text = sql.replace("SEQ", "TABLE(sequence(1, 3))");
+        ObjectNode noSchema = request("Query", text);
+        noSchema.withObjectProperty("trinoQueryProperties")
+                .put("errorMessage", "Name not fully qualified")
+                .remove(List.of("defaultCatalog", "defaultSchema"));
+        ObjectNode otherSchema = request("Query", text, "hive.other.sequence");
+        otherSchema.withObjectProperty("trinoQueryProperties").put("defaultSchema", "other");
+
+        assertThat(bench.route(noSchema).errors()).isEmpty();
+        assertThat(bench.route(otherSchema).errors()).isEmpty();
+        assertThat(bench.leases.asked)
+                .hasSize(2)
+                .allSatisfy(query -> assertThat(query.inputs().stream()
+                                .filter(input -> input.gb() > 0)
+                                .map(Input::name))
+                        .containsExactly(tables == null ? new String[0] : tables.split(" ")));
     }
 
     private static String encoded(String sql) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.cli.TrinoCalls.Result;
 import dev.tollgate.testbed.cluster.Poll;
-import dev.tollgate.testing.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,6 +54,8 @@ class TrinoResidencyTrial {
     private static final List<String> DATA = List.of(
             "CREATE SCHEMA hive.hr",
             "CREATE SCHEMA hive.open",
+            "CREATE SCHEMA hive.legacy",
+            "CREATE TABLE hive.legacy.checked AS SELECT 1 s",
             "CREATE TABLE hive.hr.pay AS SELECT 42 s",
             "CREATE TABLE hive.hr.parted WITH (partitioned_by = ARRAY['p']) AS SELECT 42 s, 42 p",
             "CREATE TABLE hive.hr.aside WITH (external_location = 'local:///elsewhere/aside') AS SELECT 42 s",
@@ -130,6 +131,7 @@ class TrinoResidencyTrial {
         rig.addCatalog("pg", "postgresql", "connection-url=" + rig.postgres() + "\nconnection-user=gateway\n");
         rig.moreTables = TABLES;
         rig.residency = "{metastores: [[tpch], [hive, ice, delta], [pg]], administrators: [admin],"
+                + " own_storage: [tpch.*, hive.open.*, hive.open.aside, hive.n.*, hive.legacy.checked],"
                 + " pass_through_routines: [pg.system.query]}";
         rig.operatorsRules = rules -> OPERATORS_RULES + rules.substring(1);
         rig.configOfFra = config -> config.replace("=PASSWORD", "=PASSWORD,OAUTH2") + tokens.properties();
@@ -264,15 +266,39 @@ class TrinoResidencyTrial {
                 .isEqualTo("[[1],[1]]");
     }
 
-    @KnownBug("KN3")
     @Test
     void aSecondNameThatAnAdministratorMadeIsNotReadElsewhere() throws Exception {
-        trino.runAt(
-                "iad",
-                "CREATE TABLE hive.open.alias (s int) WITH (external_location = 'local:///hr/pay')",
-                USER,
-                "admin");
+        assertThat(aliasOfPay("hive.open.alias").error()).contains("until own_storage lists that very name");
+
         assertThat(trino.runAt("fra", "TABLE hive.open.alias").rows()).doesNotContain("42");
+    }
+
+    /** It is made while the rules of iad restrict nothing, as another engine would make it. */
+    @Test
+    void aSecondNameThatIsOlderThanTheRulesIsNotRead() throws Exception {
+        Path catalog = folder.resolve("catalog.yaml");
+        String before = Files.readString(catalog);
+        try {
+            Files.writeString(catalog, before.replace(", allowed_sites: [iad]", ""));
+            rig.installRules("iad");
+            assertThat(aliasOfPay("hive.legacy.alias").error()).isEmpty();
+            assertThat(trino.runAt("iad", "TABLE hive.legacy.alias").rows()).isEqualTo("[[42]]");
+        } finally {
+            Files.writeString(catalog, before);
+            rig.installRules("iad");
+        }
+
+        assertThat(trino.runAt("fra", "TABLE hive.legacy.alias").error()).contains("is a second name");
+        assertThat(trino.runAt("iad", "CREATE TABLE hive.open.n AS TABLE hive.legacy.alias")
+                        .error())
+                .contains("is a second name");
+        await(() -> trino.run("TABLE hive.legacy.checked").site().equals("fra"));
+        assertThat(trino.runAt("fra", "TABLE hive.legacy.checked").rows()).isEqualTo("[[1]]");
+    }
+
+    private static Result aliasOfPay(String name) throws Exception {
+        return trino.runAt(
+                "iad", "CREATE TABLE " + name + " (s int) WITH (external_location = 'local:///hr/pay')", USER, "admin");
     }
 
     @Test

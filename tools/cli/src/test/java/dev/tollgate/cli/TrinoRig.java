@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -53,7 +54,7 @@ final class TrinoRig implements AutoCloseable {
 
     // A trial may change these before the start.
     String moreTables = "  - {name: tpch.sf300.*, sites: [iad], gb: 1}\n";
-    String residency = "{metastores: [[tpch]]}";
+    String residency = "{metastores: [[tpch]], own_storage: [tpch.*]}";
     UnaryOperator<String> operatorsRules = rules -> rules;
     UnaryOperator<String> configOfFra = config -> config;
 
@@ -102,7 +103,7 @@ final class TrinoRig implements AutoCloseable {
                         .replace(
                                 trino("fra") + "\"",
                                 secureFra + "\", password_file: password, authority: tls/authority.pem")
-                        .replace("{metastores: [[tpch]]}", residency)
+                        .replace("{metastores: [[tpch]], own_storage: [tpch.*]}", residency)
                         .replace("lease_s: 15300", "lease_s: " + LEASE_S)
                         .replace("start_timeout_s: 75", "start_timeout_s: " + START_TIMEOUT_S));
     }
@@ -174,7 +175,16 @@ final class TrinoRig implements AutoCloseable {
         if (cluster != null) {
             cluster.close();
         }
-        launches.forEach(launch -> launch.process.onExit().join());
+        // A server that was told to stop can wait for its clients without end.
+        for (Launch launch : launches) {
+            launch.process
+                    .onExit()
+                    .completeOnTimeout(launch.process, 20, TimeUnit.SECONDS)
+                    .join()
+                    .destroyForcibly()
+                    .onExit()
+                    .join();
+        }
     }
 
     private void pickPorts() {

@@ -311,6 +311,9 @@ class TrinoTrial {
             await("its end", () -> trino.find(page).state().equals("FAILED"));
             assertThat(Duration.ofNanos(System.nanoTime() - downNanos))
                     .isLessThan(Duration.ofSeconds(TrinoRig.LEASE_S));
+            // Trino's limit and the router's kill are both in time, and which comes first depends on the last renewal.
+            assertThat(trino.untilEnd(page).at("/error/message").asText())
+                    .containsAnyOf("exceeded maximum time limit", "could not be renewed");
             assertThat(trino.all()).hasSize(before);
         } finally {
             rig.cluster.start(progress -> {});

@@ -169,10 +169,13 @@ final class AccessChecks implements InvocationHandler {
         } else if (WRITES.contains(check)) {
             tablesAmong(arguments).forEach(guard(arguments)::write);
         } else if (WRITES_WITH_PROPERTIES.contains(check)) {
-            tablesAmong(arguments).forEach(guard(arguments)::writeRows);
             List<String> names = ((Map<?, ?>) arguments[2])
                     .keySet().stream().map(String.class::cast).toList();
-            guard(arguments).setProperties(user(arguments), names);
+            if (arguments[1] instanceof CatalogSchemaName schema) {
+                guard(arguments).setProperties(user(arguments), schema, names);
+            } else {
+                guard(arguments).setProperties(user(arguments), (CatalogSchemaTableName) arguments[1], names);
+            }
         } else if (!UNRELATED.contains(check)) {
             checkOther(check, arguments);
         }

@@ -9,9 +9,11 @@ import java.util.Set;
  * @param safeProperties those of tables and schemas that name no files and no other table
  * @param safeRoutines functions and procedures that reach no table, as {@code catalog.schema.name} or {@code catalog.schema.*}
  * @param passThroughRoutines likewise, those that reach only the tables of their own metastore
+ * @param ownStorage tables and prefixes whose files belong to no table with stricter {@code allowed_sites}
  */
 public record Exemptions(
         Set<String> administrators,
         Set<String> safeProperties,
         Set<String> safeRoutines,
-        Set<String> passThroughRoutines) {}
+        Set<String> passThroughRoutines,
+        Set<String> ownStorage) {}

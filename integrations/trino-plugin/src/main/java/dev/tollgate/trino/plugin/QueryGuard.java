@@ -76,11 +76,20 @@ final class QueryGuard {
                 "Drop them, and ask the platform team to remove their entries.");
     }
 
-    void setProperties(String user, Collection<String> names) {
+    void setProperties(String user, CatalogSchemaTableName table, Collection<String> names) {
+        writeRows(table);
+        setProperties(user, table.getCatalogName(), table.getSchemaTableName().toString(), names);
+    }
+
+    void setProperties(String user, CatalogSchemaName schema, Collection<String> names) {
+        setProperties(user, schema.getCatalogName(), schema.getSchemaName() + ".*", names);
+    }
+
+    private void setProperties(String user, String catalog, String rest, Collection<String> names) {
         for (String name : names) {
             if (!KnownSafe.PROPERTIES.contains(name)
                     && !rules.exemptions.safeProperties().contains(name)) {
-                requireAdministrator(user, "set the property " + name + ", which could give a table a second name");
+                chooseFiles(user, catalog, rest, "set the property " + name);
             }
         }
     }
@@ -94,7 +103,7 @@ final class QueryGuard {
                 throw denial("let no schema be renamed to or from " + catalog + "." + schema
                         + ", whose tables may have different allowed_sites. Rename the tables.");
             }
-            write(catalog + "." + schema + ".*", under.iterator().next());
+            write(catalog + "." + schema + ".*", trustedRuleOf(catalog, schema + ".*"));
         }
     }
 
@@ -113,7 +122,7 @@ final class QueryGuard {
             throw denial("do not let " + function
                     + " run, since it can reach tables whose allowed_sites differ. Name the tables in the statement.");
         }
-        readRows(catalog + ".*", rules.ruleOf(catalog, "*"));
+        readRows(catalog + ".*", trustedRuleOf(catalog, "*"));
         checkFlowBetweenShards(catalog + ".*", rules.ruleOf(catalog, "*"));
     }
 
@@ -121,7 +130,9 @@ final class QueryGuard {
         if (KnownSafe.UNCHECKED_ROUTINES.contains(procedure.getSchemaName() + "." + procedure.getRoutineName())) {
             requireAllAllowedHere(
                     known(procedure.getCatalogName()), "", "CALL " + procedure, "Use ALTER TABLE EXECUTE.");
-        } else if (!rules.exemptions.administrators().contains(user)) {
+        } else if (!rules.exemptions.administrators().contains(user)
+                || rules.trustsNewNames(procedure.getCatalogName())) {
+            // Its arguments are hidden, so even an administrator could register files under a trusted prefix.
             callFunction(procedure);
         }
     }
@@ -130,7 +141,7 @@ final class QueryGuard {
         write(table);
         String name = procedure.toLowerCase(Locale.ROOT);
         if (!KnownSafe.TABLE_PROCEDURES.contains(name)) {
-            requireAdministrator(user, "execute " + name + ", which could give a table a second name");
+            chooseFiles(user, table.getCatalogName(), table.getSchemaTableName().toString(), "execute " + name);
         }
         Rule rule = ruleOf(table);
         if (name.equals("optimize") && !rule.mayFlowTo(rule)) {
@@ -142,6 +153,14 @@ final class QueryGuard {
     void requireAdministrator(String user, String action) {
         if (!rules.exemptions.administrators().contains(user)) {
             throw denial("let only administrators " + action + "." + ASK);
+        }
+    }
+
+    private void chooseFiles(String user, String catalog, String rest, String action) {
+        requireAdministrator(user, action + ", which could give a table a second name");
+        if (rules.isTrustedUnseen(catalog, rest)) {
+            throw denial("let nobody " + action + " for " + catalog + "." + rest
+                    + " until own_storage lists that very name, since a prefix there trusts it unseen.");
         }
     }
 
@@ -217,7 +236,15 @@ final class QueryGuard {
             throw denial("cannot tell whether '" + nameOf(name) + "' is another spelling of a restricted table."
                     + " The platform team can give it an entry of its own in the catalog.");
         }
-        return rules.ruleOf(catalog, schema + "." + table);
+        return trustedRuleOf(catalog, schema + "." + table);
+    }
+
+    private Rule trustedRuleOf(String catalog, String rest) {
+        if (rules.mayShareStorage(catalog, rest)) {
+            throw denial("cannot tell whether " + catalog + "." + rest + " is a second name for a restricted table's"
+                    + " files. The platform team can check where it is stored, and list it in own_storage.");
+        }
+        return rules.ruleOf(catalog, rest);
     }
 
     private String known(String catalog) {

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -23,6 +24,8 @@ public final class Rules {
 
     private final Map<String, List<String>> metastoreByCatalog = new HashMap<>();
     private final Set<String> catalogsOfMixedMetastores = new HashSet<>();
+    /** The sites that may read every table. */
+    private final Sites everythingAt;
 
     /**
      * @param metastores each is the Trino catalogs that reach the same tables by the same schema and name
@@ -42,6 +45,7 @@ public final class Rules {
         metastores.stream()
                 .filter(catalogs -> rulesUnder(catalogs.get(0), "").size() > 1)
                 .forEach(catalogsOfMixedMetastores::addAll);
+        everythingAt = entries.values().stream().map(Rule::readAt).reduce(Sites.ALL, Sites::intersection);
     }
 
     public boolean knowsCatalog(String catalog) {
@@ -92,6 +96,46 @@ public final class Rules {
         return (!known || (schema + table).contains("*")) && isMixed(catalog);
     }
 
+    /**
+     * Whether the name may stand for the files of a table with stricter rules, in any metastore. Trino shows an access
+     * control no location, so only the operator can rule that out.
+     */
+    boolean mayShareStorage(String catalog, String rest) {
+        return isLaxerThanSomeTable(catalog, rest)
+                && !isInOwnStorage(catalog, rest, Rules::itselfAndItsTable)
+                && !isInOwnStorage(catalog, rest, Rules::prefixesOf);
+    }
+
+    /** Whether only a wider prefix vouches for the name, so that nobody need have looked at its own location. */
+    boolean isTrustedUnseen(String catalog, String rest) {
+        return isLaxerThanSomeTable(catalog, rest)
+                && !isInOwnStorage(catalog, rest, Rules::itselfAndItsTable)
+                && isInOwnStorage(catalog, rest, Rules::prefixesOf);
+    }
+
+    /** Whether a prefix vouches for any names in that catalog's metastore. */
+    boolean trustsNewNames(String catalog) {
+        return !everythingAt.equals(Sites.ALL)
+                && catalogsWith(catalog)
+                        .anyMatch(each -> exemptions.ownStorage().stream()
+                                .anyMatch(name -> name.startsWith(each + ".") && name.endsWith(".*")));
+    }
+
+    private boolean isLaxerThanSomeTable(String catalog, String rest) {
+        return !everythingAt.containsAll(ruleOf(catalog, rest).readAt());
+    }
+
+    private boolean isInOwnStorage(String catalog, String rest, Function<String, Stream<String>> spellings) {
+        return catalogsWith(catalog)
+                .map(each -> each + "." + rest)
+                .flatMap(spellings)
+                .anyMatch(exemptions.ownStorage()::contains);
+    }
+
+    private static Stream<String> itselfAndItsTable(String name) {
+        return Stream.of(name, withoutMetadataSuffix(name));
+    }
+
     private boolean hasEntry(String catalog, String rest) {
         return catalogsWith(catalog).anyMatch(each -> entries.containsKey(each + "." + rest));
     }
@@ -102,7 +146,7 @@ public final class Rules {
 
     /** The most specific entry wins. A table about a table, such as {@code orders$files}, has that table's. */
     private Rule entryOf(String name) {
-        return Stream.concat(Stream.of(name, withoutMetadataSuffix(name)), prefixesOf(name))
+        return Stream.concat(itselfAndItsTable(name), prefixesOf(name))
                 .filter(entries::containsKey)
                 .findFirst()
                 .map(entries::get)

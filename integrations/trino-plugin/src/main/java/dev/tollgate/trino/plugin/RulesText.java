@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public final class RulesText {
     /** Raise the number when the plugin must be replaced along with the rules. */
-    private static final String FORMAT = "tollgate-trino-rules 2";
+    private static final String FORMAT = "tollgate-trino-rules 3";
 
     private static final String DIGEST = "digest ";
 
@@ -59,7 +59,8 @@ public final class RulesText {
                         setAfter("administrator", lines),
                         setAfter("safe_property", lines),
                         setAfter("safe_routine", lines),
-                        setAfter("pass_through_routine", lines)));
+                        setAfter("pass_through_routine", lines),
+                        setAfter("own_storage", lines)));
     }
 
     private static List<String> linesOf(Rules rules) {
@@ -75,6 +76,7 @@ public final class RulesText {
         addEach("safe_property", rules.exemptions.safeProperties(), lines);
         addEach("safe_routine", rules.exemptions.safeRoutines(), lines);
         addEach("pass_through_routine", rules.exemptions.passThroughRoutines(), lines);
+        addEach("own_storage", rules.exemptions.ownStorage(), lines);
         return lines;
     }
 

@@ -34,22 +34,34 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Makes the checks that Trino would make, through its own interface. */
 class AccessChecksTest {
     private static final Rules RULES = new Rules(
-            List.of(List.of("hive", "ice"), List.of("pg"), List.of("mysql")),
+            List.of(List.of("hive", "ice"), List.of("pg"), List.of("mysql"), List.of("glue", "delta")),
             Map.of(
-                    "hive.hr.*", keptTo("iad"),
-                    "hive.hr.holidays", Rule.OPEN,
-                    "hive.sales.pay", keptTo("iad"),
-                    "hive.sales.odd name", Rule.OPEN,
-                    "hive.us.*", keptTo("iad"),
-                    "hive.usa.*", keptTo("iad"),
-                    "hive.west.*", keptTo("iad", "lon"),
-                    "hive.web.clicks", new Rule(Sites.of(List.of("iad")), Sites.of(List.of("iad", "lon"))),
-                    "pg.*", keptTo("iad")),
+                    "hive.hr.*",
+                    keptTo("iad"),
+                    "hive.hr.holidays",
+                    Rule.OPEN,
+                    "hive.sales.pay",
+                    keptTo("iad"),
+                    "hive.sales.odd name",
+                    Rule.OPEN,
+                    "hive.us.*",
+                    keptTo("iad"),
+                    "hive.usa.*",
+                    keptTo("iad"),
+                    "hive.west.*",
+                    keptTo("iad", "lon"),
+                    "hive.web.clicks",
+                    new Rule(Sites.of(List.of("iad")), Sites.of(List.of("iad", "lon"))),
+                    "glue.hr.*",
+                    keptTo("iad"),
+                    "pg.*",
+                    keptTo("iad")),
             new Exemptions(
                     Set.of("admin"),
                     Set.of("engine"),
                     Set.of("hive.udf.*"),
-                    Set.of("pg.system.*", "hive.system.query", "mysql.system.query")));
+                    Set.of("pg.system.*", "hive.system.query", "mysql.system.query"),
+                    Set.of("hive.*", "hive.s.external", "hive.placed.*", "mysql.*", "glue.s.checked")));
 
     private Path file;
 
@@ -97,7 +109,19 @@ class AccessChecksTest {
             fra | ann   | create hive.s.t,format,engine                     |
             iad | ann   | create hive.s.t,format,external_location          | property external_location
             iad | ann   | create mysql.s.t,something_new                    | property something_new
-            iad | admin | create hive.s.t,external_location                 |
+            iad | admin | create hive.s.t,external_location                 | lists that very name
+            iad | admin | create hive.s.external,external_location          |
+            iad | admin | create hive.hr.t,external_location                |
+            iad | admin | createSchema hive.s.-,location                    | lists that very name
+            iad | admin | createSchema hive.placed.-,location               |
+            iad | admin | execute ice.s.t,ADD_FILES                         | lists that very name
+            fra | ann   | select glue.s.t                                   | is a second name
+            fra | admin | viewSelect glue.s.t$partitions                    | is a second name
+            iad | ann   | create hive.s.t; select glue.s.t                  | is a second name
+            iad | ann   | rename glue.s.t,glue.s.checked                    | is a second name
+            iad | ann   | renameSchema glue.r.-,s                           | is a second name
+            fra | ann   | select glue.s.checked; select delta.s.checked$history |
+            iad | ann   | select glue.hr.t                                  |
             iad | ann   | setProperty ice.hr.t,data_location                | property data_location
             iad | ann   | materialize ice.hr.t,storage_schema               | property storage_schema
             iad | ann   | createSchema hive.s.-,location                    | property location
@@ -110,7 +134,8 @@ class AccessChecksTest {
             iad | ann   | renameSchema hive.us.-,hr                         | different allowed_sites
             fra | ann   | renameSchema hive.s.-,t                           |
             iad | ann   | call ice.system.register_table                    | which tables ice.system.register_table can reach
-            iad | admin | call ice.system.register_table                    |
+            iad | admin | call ice.system.register_table                    | which tables ice.system.register_table can reach
+            iad | admin | call delta.system.register_table                  |
             fra | ann   | call system.runtime.kill_query                    |
             fra | ann   | call pg.system.execute                            | keep pg.*
             iad | ann   | execute ice.s.t,ADD_FILES                         | execute add_files
