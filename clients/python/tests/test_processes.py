@@ -194,13 +194,20 @@ with tollgate.Client(sys.argv[1], token="s3cret", patience_s=300).reserve(json.l
 """
 
 
-NEW2060 = pytest.mark.xfail(reason="NEW2060: a frozen program has no stand-in")
+def test_a_program_that_can_have_no_stand_in_is_refused_before_it_submits(node: Node) -> None:
+    def frozen(program: str) -> subprocess.CompletedProcess[str]:
+        command = [sys.executable, "-c", program, node.url, json.dumps(QUERY), "frozen"]
+        return subprocess.run(command, input="x", capture_output=True, text=True, timeout=LONGEST_WAIT_S, check=False)
+
+    assert "NoStandIn" in frozen(BUSY).stderr
+    assert not node.asked
+    willing = frozen(BUSY.replace("patience_s=", "stand_in=False, patience_s="))
+    assert (willing.returncode, willing.stderr) == (0, "")
 
 
-@pytest.mark.parametrize("kind", ["plain", pytest.param("frozen", marks=NEW2060)])
-def test_a_call_that_keeps_the_interpreters_lock_keeps_its_lease(node: Node, kind: str) -> None:
+def test_a_call_that_keeps_the_interpreters_lock_keeps_its_lease(node: Node) -> None:
     node.remaining_s = 20
-    command = [sys.executable, "-c", BUSY, node.url, json.dumps({**QUERY, "lease_s": node.remaining_s}), kind]
+    command = [sys.executable, "-c", BUSY, node.url, json.dumps({**QUERY, "lease_s": node.remaining_s})]
     with subprocess.Popen(command, stdin=subprocess.PIPE) as holder:
         until(lambda: node.asked)
         first_promise_over = time.monotonic() + node.remaining_s

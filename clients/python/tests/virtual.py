@@ -69,6 +69,7 @@ class World:
         monkeypatch.setattr(_clock, "sleep", self.sleep)
         monkeypatch.setattr(_clock, "wait", self._wait)
         # Another process would have neither this clock nor these nodes.
+        monkeypatch.setattr(_cover, "require", lambda: None)
         monkeypatch.setattr(_cover, "_send", lambda descriptor: None)
         monkeypatch.setattr(_nodes.Node, "ask", lambda node, *request: self.nodes[node.url.port - 1].ask(*request[:3]))
 

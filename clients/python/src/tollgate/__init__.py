@@ -1,7 +1,7 @@
 """A client for Tollgate, which decides whether an analytics query runs, and where."""
 
 from .client import Client
-from .errors import Conflict, LeaseLost, NotAdmitted, Refused, TollgateError, Unavailable
+from .errors import Conflict, LeaseLost, NoStandIn, NotAdmitted, Refused, TollgateError, Unavailable
 from .model import Actual, Blocker, Input, Part, Placement, Query, Record
 from .reservation import Reservation
 
@@ -12,6 +12,7 @@ __all__ = [
     "Conflict",
     "Input",
     "LeaseLost",
+    "NoStandIn",
     "NotAdmitted",
     "Part",
     "Placement",

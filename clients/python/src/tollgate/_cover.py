@@ -14,6 +14,7 @@ from pathlib import Path
 from typing import Any, BinaryIO
 
 from . import _clock
+from .errors import NoStandIn
 
 LOG = logging.getLogger(__package__)
 PATIENCE_S = 10
@@ -56,6 +57,15 @@ class Cover:
         self.times[HOLDERS_UNTIL] = until
 
 
+def require() -> None:
+    """Starts the stand-in, unless it runs."""
+    try:
+        with _nameless_file(), _lock:
+            _open_channel()
+    except (OSError, subprocess.SubprocessError) as fault:
+        raise NoStandIn(str(fault)) from fault
+
+
 def cover(order: dict[str, Any], until: float) -> Cover | None:
     """None if there can be no stand-in. The holder's own threads renew the lease either way."""
     try:
@@ -79,14 +89,18 @@ def _nameless_file() -> BinaryIO:
 
 
 def _send(descriptor: int) -> None:
-    global _channel
     with _lock:
-        if _channel and _has_ended(_channel):
-            _channel.close()
-            _channel = None
-        _channel = _channel or _start()
-        _channel.settimeout(PATIENCE_S)
-        socket.send_fds(_channel, [b"+"], [descriptor])
+        socket.send_fds(_open_channel(), [b"+"], [descriptor])
+
+
+def _open_channel() -> socket.socket:
+    global _channel
+    if _channel and _has_ended(_channel):
+        _channel.close()
+        _channel = None
+    _channel = _channel or _start()
+    _channel.settimeout(PATIENCE_S)
+    return _channel
 
 
 def _has_ended(channel: socket.socket) -> bool:

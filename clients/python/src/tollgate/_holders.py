@@ -8,7 +8,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 
-from . import _clock, _exits
+from . import _clock, _cover, _exits
 from ._calls import HOLDER_LABEL, Answer, Calls, path_of
 from ._nodes import encode
 from .errors import Conflict, NotAdmitted, TollgateError, Unavailable
@@ -36,8 +36,9 @@ class _Unanswered:
 
 
 class Holders:
-    def __init__(self, calls: Calls) -> None:
+    def __init__(self, calls: Calls, *, stand_in: bool) -> None:
         self.calls = calls
+        self.stand_in = stand_in
         # By process and ID, so that a repeat is the same holder, and a forked child's is not.
         self._unanswered: dict[tuple[int, str], _Unanswered] = {}
 
@@ -46,6 +47,7 @@ class Holders:
         query_id = query.get("id", "")
         path_of(query_id)
         encode(query)
+        self._require_stand_in()
         labels = dict(query.get("labels") or {})
         given = labels.pop(HOLDER_LABEL, None)
         holder = self._name_for(query_id, resumed_as or given)
@@ -75,6 +77,7 @@ class Holders:
 
     def resume(self, query_id: str) -> Held:
         """Renews the lease until no earlier holder is promised any of it."""
+        self._require_stand_in()
         holder = secrets.token_hex(8)
         answer = self._own(self.calls.resume(query_id, holder), holder).answer
         while (wait_s := answer.record.resume_wait_s) or _is_mostly_spent(answer):
@@ -84,6 +87,10 @@ class Holders:
 
     def release_deadline(self) -> float:
         return min(self.calls.deadline(), _clock.now() + RELEASE_PATIENCE_S)
+
+    def _require_stand_in(self) -> None:
+        if self.stand_in:
+            _cover.require()
 
     def _own(self, answer: Answer, holder: str) -> Held:
         if answer.record.resumed_by not in (None, holder):

@@ -21,7 +21,8 @@ HOME_KEPT_S = 2
 class Client:
     """Any thread or forked child may use it. A call is retried under the same ID, at any node, for `patience_s`.
 
-    `token_file` and `ca_file` are read again as they change.
+    `token_file` and `ca_file` are read again as they change. With `stand_in`, a second process renews the leases while
+    a call keeps the interpreter's lock.
     """
 
     def __init__(
@@ -32,10 +33,11 @@ class Client:
         token_file: str | os.PathLike[str] | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         patience_s: float = 60,
+        stand_in: bool = True,
     ) -> None:
         self._nodes = Nodes([urls] if isinstance(urls, str) else urls, Credentials(token, token_file, ca_file))
         self._calls = Calls(self._nodes, patience_s)
-        self._holders = Holders(self._calls)
+        self._holders = Holders(self._calls, stand_in=stand_in)
         self._homes: dict[str, tuple[float, str]] = {}
         _exits.catch_sigterm()
 

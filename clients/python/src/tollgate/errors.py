@@ -23,6 +23,16 @@ class Refused(TollgateError):
         return f"{self.detail} (HTTP {self.status})"
 
 
+class NoStandIn(TollgateError):
+    """No second process can renew leases while a call keeps the interpreter's lock. Nothing was submitted."""
+
+    def __str__(self) -> str:
+        return (
+            f"{self.args[0]} So a call that keeps the interpreter's lock could outlast its lease. Use `tollgate run`,"
+            " or pass stand_in=False to Client if no call keeps the lock for half of lease_s."
+        )
+
+
 class _AboutRecord(TollgateError):
     def __init__(self, record: Record) -> None:
         super().__init__(record)

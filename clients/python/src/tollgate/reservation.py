@@ -161,7 +161,7 @@ class Reservation:
 
     def _call_stand_in(self) -> None:
         with self._changed:
-            if not self._over:
+            if self._holders.stand_in and not self._over:
                 order = {"id": self.id, "holder": self._holder, "nodes": self._calls.nodes.settings}
                 self._promise.cover_by(_cover.cover(order, self._promise.until))
 
