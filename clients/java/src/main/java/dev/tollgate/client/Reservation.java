@@ -259,6 +259,10 @@ public final class Reservation implements AutoCloseable {
                         return latest;
                     }));
         }
+        if (actual != null && successor != null) {
+            // Its room was given up with no figures, when the replacement was admitted.
+            return client.holders.beforeClosing(client.endAs(holder, ending, id(), actual));
+        }
         if (untold && isSuperseded()) {
             // The cluster keeps this holder's room, or has its successor wait, until it hears this or the time is up.
             var unused = client.holders.beforeClosing(client.endAs(holder, ending, id(), null));

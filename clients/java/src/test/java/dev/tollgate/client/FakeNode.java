@@ -43,6 +43,7 @@ final class FakeNode {
     final Map<String, JsonNode> queries = new HashMap<>();
 
     final Map<String, String> resumedBy = new HashMap<>();
+    final Map<String, Double> reportedGb = new HashMap<>();
 
     /** The holder that each completion and cancellation named, or an empty string. */
     final List<String> endedBy = Collections.synchronizedList(new ArrayList<>());
@@ -120,12 +121,13 @@ final class FakeNode {
                                 .get("holder")
                                 .asText());
             } else if (op.matches("complete|cancel")) {
-                endedBy.add(
-                        request.body().length == 0
-                                ? ""
-                                : Json.parseReply(request.body(), JsonNode.class)
-                                        .path("holder")
-                                        .asText());
+                JsonNode body = request.body().length == 0
+                        ? Json.STRICT.createObjectNode()
+                        : Json.parseReply(request.body(), JsonNode.class);
+                endedBy.add(body.path("holder").asText());
+                if (body.hasNonNull("actual")) {
+                    reportedGb.put(path[3], body.at("/actual/gb").asDouble());
+                }
             }
             respond(responder, ask(op, path[3]));
         }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
@@ -13,6 +14,7 @@ import dev.tollgate.model.Reasons;
 import io.vertx.core.Future;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -44,6 +46,17 @@ class HolderTest extends ClientRig {
         }
         loop.pass(100);
         assertThat(first.endings()).containsExactlyInAnyOrder("complete a", "complete b", "complete c");
+    }
+
+    @Test
+    void aReplacedReservationStillSendsItsFigures() {
+        Reservation old = client().blocking().reserve(query("a"));
+        loop.await(old.replace(query("b")));
+        loop.pass(100);
+        loop.await(old.complete(new Actual(900.0, null)));
+
+        assertThat(first.reportedGb).containsExactly(Map.entry("a", 900.0));
+        assertThat(first.endedBy).hasSize(2).containsOnly(first.endedBy.get(0));
     }
 
     @Test

@@ -33,6 +33,7 @@ final class LeaseManager {
     private final StandingShares shares;
     private final ReplacedLeases replaced;
     private final LevelTwoPromises levelTwo;
+    private final AwaitedReports awaitedReports;
 
     private List<Decided> released = new ArrayList<>();
     private List<Snapshot.HeldLease> changed = new ArrayList<>();
@@ -45,6 +46,7 @@ final class LeaseManager {
         leases = new Leases(snapshot);
         shares = new StandingShares(snapshot, accounts);
         replaced = new ReplacedLeases(snapshot, accounts, shares, leases);
+        awaitedReports = new AwaitedReports(snapshot.queries().awaitedReports());
         levelTwo = new LevelTwoPromises(history, accounts, leases, replaced);
     }
 
@@ -67,6 +69,10 @@ final class LeaseManager {
 
     ReplacedLeases replaced() {
         return replaced;
+    }
+
+    AwaitedReports awaitedReports() {
+        return awaitedReports;
     }
 
     LevelTwoPromises levelTwo() {
@@ -281,13 +287,20 @@ final class LeaseManager {
             return stopped(complete.id(), requireNonNull(complete.holder()));
         }
         levelTwo.renewedOrCompleted(complete.id());
+        if (accounts.estate().has(Capability.REPORTS_OF_REPLACED_QUERIES)) {
+            reportIfReplaced(complete);
+        }
+        return end(complete.id(), Lease.State.COMPLETED, complete.actual());
+    }
+
+    private void reportIfReplaced(Entry.Complete complete) {
         Actual actual = complete.actual();
-        if (actual != null
-                && replaced.find(complete.id()) != null
-                && accounts.estate().has(Capability.REPORTS_OF_REPLACED_QUERIES)) {
+        boolean isFirst = replaced.find(complete.id()) != null;
+        if (actual == null && isFirst) {
+            awaitedReports.expectAfter(complete);
+        } else if (actual != null && (isFirst || awaitedReports.take(complete))) {
             events.write((seq, time) -> new Event.Report(seq, time, complete.id(), actual));
         }
-        return end(complete.id(), Lease.State.COMPLETED, actual);
     }
 
     /** Returns {@link Outcome.Unknown} if the ID has no decision. */

@@ -51,7 +51,11 @@ final class QueryManager {
     }
 
     Snapshot.QuerySection stored() {
-        return new Snapshot.QuerySection(spending.stored(), accounts.dateMs(), accounts.provenDate());
+        return new Snapshot.QuerySection(
+                spending.stored(),
+                accounts.dateMs(),
+                accounts.provenDate(),
+                leaseManager.awaitedReports().stored());
     }
 
     /** Follows the date of a batch. */

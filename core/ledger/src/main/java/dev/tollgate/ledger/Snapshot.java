@@ -73,11 +73,13 @@ public record Snapshot(
      *
      * @param dateMs that of the last batch, or 0
      * @param provenDate null until one is logged
+     * @param awaitedReports null if there are none
      */
     public record QuerySection(
             List<Spending.Spent> spent,
             long dateMs,
-            @Nullable ProvenDate provenDate) {
+            @Nullable ProvenDate provenDate,
+            @Nullable List<Long> awaitedReports) {
         public QuerySection {
             spent = requireNonNullElseGet(spent, List::of);
         }
@@ -275,7 +277,7 @@ public record Snapshot(
                         fences.dateMs(),
                         custody,
                         GuaranteeRaise.knownUnder(estate, List.of())),
-                new QuerySection(List.of(), 0, null),
+                new QuerySection(List.of(), 0, null, null),
                 new Loans(estate).counters(),
                 0,
                 List.of(),

@@ -8,7 +8,6 @@ import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
-import dev.tollgate.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,11 +81,18 @@ class SupersededPromisesTest {
     }
 
     @Test
-    @KnownBug("NEW2008")
     void figuresThatFollowTheClientsOwnCompletionOfAReplacedQueryAreKept() {
         TwoCells cells = after(FeatureLevel.LATEST, "a", "less:r:a complete:q:a");
+        cells.ledger = new Ledger(cells.ledger.snapshot(), cells.history);
+        cells.apply(new Entry.Complete("q", new Actual(5.0, null), "b"));
         cells.apply(new Entry.Complete("q", new Actual(900.0, null), "a"));
-        assertThat(cells.history.events()).anyMatch(Event.Report.class::isInstance);
+        cells.apply(new Entry.Complete("q", null, "a"));
+        cells.apply(new Entry.Complete("q", new Actual(900.0, null), "a"));
+
+        assertThat(cells.history.events())
+                .filteredOn(Event.Report.class::isInstance)
+                .extracting("id", "actual")
+                .containsExactly(tuple("q", new Actual(900.0, null)));
     }
 
     @Test
