@@ -40,9 +40,18 @@ public final class Documents {
         return readAsTyped(JSON_START.matcher(new String(document, UTF_8)).lookingAt(), document, type);
     }
 
-    /** Writes indented JSON. */
+    /** Writes indented JSON, whole or not at all. */
+    public static void replace(Path file, Object value) throws IOException {
+        DraftFile.write(file, text(value));
+    }
+
+    /** Likewise, but in place. It is for a draft that the caller publishes, or a file that replaces nothing. */
     public static void write(Path file, Object value) throws IOException {
-        Files.writeString(file, Json.STRICT.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n");
+        Files.writeString(file, text(value));
+    }
+
+    private static String text(Object value) throws IOException {
+        return Json.STRICT.writerWithDefaultPrettyPrinter().writeValueAsString(value) + "\n";
     }
 
     /** A sound document is never cleaned, since its texts may hold such characters on purpose. */

@@ -73,7 +73,7 @@ final class AdviseCommand extends ClientCommand {
         Excerpt excerpt = excerpt(estate);
         ReplayOptions options = ReplayOptions.of(Policies.named(Policies.DEFAULT));
         Advice advice = new Advisor(estate.topology(), tables, excerpt, diskGb, options, err()::line).advise();
-        Documents.write(out, advice);
+        Documents.replace(out, advice);
         if (catalogOut != null) {
             CatalogFile.write(
                     catalogOut,

@@ -47,7 +47,7 @@ final class BenchCommand extends ClientCommand {
             out().line(result.line());
             results.add(result);
             if (report != null) {
-                Documents.write(report, results);
+                Documents.replace(report, results);
             }
         }
         return results.stream().allMatch(result -> result.faults().isEmpty()) ? 0 : 1;

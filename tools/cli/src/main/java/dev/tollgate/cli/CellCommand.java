@@ -171,7 +171,7 @@ final class CellCommand {
             }
             TopologyView answer = give(name, true, topology == null ? null : EditedTopology.read(topology));
             if (answer != null && file != null) {
-                Documents.write(file, answer);
+                Documents.replace(file, answer);
                 out().line("To start its replicas, run 'configure --join " + file + "', and take the steps.");
             }
             if (answer != null && dir != null && local) {

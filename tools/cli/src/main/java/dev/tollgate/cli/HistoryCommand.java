@@ -2,11 +2,9 @@ package dev.tollgate.cli;
 
 import dev.tollgate.analysis.querylog.HistoryImport;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.formats.DraftFile;
 import dev.tollgate.model.InvalidInputException;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,8 +48,9 @@ final class HistoryCommand extends ClientCommand {
             if (all.queries() == 0) {
                 throw new InvalidInputException("--from", "No query was decided since " + start + ". Start earlier.");
             }
-            try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(trace))) {
-                all.writeTo(out);
+            try (DraftFile draft = new DraftFile(trace)) {
+                all.writeTo(draft.out());
+                draft.publish();
             }
             return all.queries();
         }

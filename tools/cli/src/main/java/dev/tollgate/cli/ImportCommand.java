@@ -6,14 +6,12 @@ import dev.tollgate.analysis.querylog.Spelling;
 import dev.tollgate.analysis.querylog.TeamsFile;
 import dev.tollgate.analysis.querylog.TraceImport;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.DraftFile;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.charset.Charset;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.ZoneId;
 import java.util.ArrayList;
@@ -112,8 +110,9 @@ final class ImportCommand implements Callable<Integer> {
             if (size.queries() == 0) {
                 throw new InvalidInputException("", "The log has no query that read a table, so nothing was written.");
             }
-            try (OutputStream trace = new BufferedOutputStream(Files.newOutputStream(out))) {
-                all.writeTo(trace);
+            try (DraftFile trace = new DraftFile(out)) {
+                all.writeTo(trace.out());
+                trace.publish();
             }
             System.err.printf("Wrote %,d queries over %,.0f s to %s%n", size.queries(), size.spanS(), out);
         }

@@ -113,7 +113,7 @@ final class LoadCommand extends ClientCommand {
     private int conclude(Object result, List<String> lines, boolean passed) throws IOException {
         out().lines(lines);
         if (report != null) {
-            Documents.write(report, result);
+            Documents.replace(report, result);
         }
         return passed ? 0 : 1;
     }

@@ -46,7 +46,7 @@ final class TopologyCommand {
                     complain("the first cell does not answer, so a later version may exist.");
                 }
                 if (file != null) {
-                    Documents.write(file, view.saved());
+                    Documents.replace(file, view.saved());
                 }
                 print(json, view, TopologyListing.of(view, new Occupancy(await(client.capacity()))));
                 return 0;

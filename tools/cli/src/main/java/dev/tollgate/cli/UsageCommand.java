@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.analysis.usage.UsageText;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
+import dev.tollgate.formats.DraftFile;
 import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Usage;
@@ -13,7 +14,6 @@ import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
@@ -81,7 +81,7 @@ final class UsageCommand extends ClientCommand {
             System.out.write(text.getBytes(StandardCharsets.UTF_8));
             System.out.flush();
         } else {
-            Files.writeString(file, csv ? "\uFEFF" + text : text); // Without the mark, Excel misreads UTF-8.
+            DraftFile.write(file, csv ? "\uFEFF" + text : text); // Without the mark, Excel misreads UTF-8.
         }
         return 0;
     }

@@ -11,6 +11,7 @@ import dev.tollgate.analysis.report.Comparison;
 import dev.tollgate.analysis.report.Recording;
 import dev.tollgate.analysis.report.ReportScenario;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.DraftFile;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Estate;
@@ -25,7 +26,6 @@ import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replay.ReplaySummary;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -164,7 +164,7 @@ final class WhatIfCommand implements Callable<Integer> {
         (json ? List.of(Json.text(result)) : describe(result)).forEach(System.out::println);
         if (report != null) {
             String title = String.valueOf(trace.getFileName());
-            Files.writeString(
+            DraftFile.write(
                     report,
                     comparison.report(title, after, true, runs, AS_IT_IS, null).html());
             Progress.say("The report is in " + report);

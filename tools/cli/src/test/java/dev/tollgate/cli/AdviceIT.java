@@ -1,6 +1,7 @@
 package dev.tollgate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Documents;
@@ -64,8 +65,8 @@ class AdviceIT {
             Launch.onCluster(folder, "history", "--from=" + beforeResize, "--out=resized.jsonl")
                     .expect(0);
             assertThat(TraceReader.readAll(folder.resolve("resized.jsonl")))
-                    .extracting(line -> line.query().id())
-                    .containsExactly("small@a", "large@a");
+                    .extracting(line -> line.query().id(), line -> line.query().replaces())
+                    .containsExactly(tuple("small@a", null), tuple("large@a", "small@a"));
         }
     }
 

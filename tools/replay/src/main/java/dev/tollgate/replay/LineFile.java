@@ -1,16 +1,12 @@
 package dev.tollgate.replay;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tollgate.formats.DraftFile;
 import dev.tollgate.formats.Json;
-import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,22 +16,13 @@ import java.util.function.Supplier;
 public abstract class LineFile implements ReplayObserver, Closeable {
     private static final int BATCH_LINES = 1000;
 
-    private final Path file;
-    private final Path draft;
-    private final OutputStream out;
+    private final DraftFile draft;
 
     private List<Supplier<ObjectNode>> batch = new ArrayList<>(BATCH_LINES);
     private CompletableFuture<Void> writing = CompletableFuture.completedFuture(null);
 
     LineFile(Path file) throws IOException {
-        this.file = file;
-        boolean replaceable = Files.notExists(file, LinkOption.NOFOLLOW_LINKS)
-                || Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS);
-        draft = replaceable ? file.resolveSibling(file.getFileName() + ".partial") : file;
-        if (replaceable) {
-            draft.toFile().deleteOnExit(); // Ctrl-C does not reach close().
-        }
-        out = new BufferedOutputStream(Files.newOutputStream(draft), 1 << 16);
+        draft = new DraftFile(file);
     }
 
     final void add(Supplier<ObjectNode> line) {
@@ -56,8 +43,8 @@ public abstract class LineFile implements ReplayObserver, Closeable {
     private void write(List<Supplier<ObjectNode>> lines) {
         try {
             for (Supplier<ObjectNode> line : lines) {
-                out.write(Json.bytes(line.get()));
-                out.write('\n');
+                draft.out().write(Json.bytes(line.get()));
+                draft.out().write('\n');
             }
         } catch (IOException fault) {
             throw new UncheckedIOException(fault);
@@ -67,15 +54,11 @@ public abstract class LineFile implements ReplayObserver, Closeable {
     public void finish() throws IOException {
         handOver();
         writing.join();
-        out.close();
-        Files.move(draft, file, StandardCopyOption.REPLACE_EXISTING);
+        draft.publish();
     }
 
     @Override
     public void close() throws IOException {
-        out.close();
-        if (!draft.equals(file)) {
-            Files.deleteIfExists(draft);
-        }
+        draft.close();
     }
 }

@@ -3,15 +3,13 @@ package dev.tollgate.analysis.querylog;
 import dev.tollgate.analysis.querylog.Sheet.Column;
 import dev.tollgate.analysis.querylog.Sheet.Row;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.DraftFile;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Copy;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -86,12 +84,7 @@ public final class CatalogFile {
     /** As JSON, which is YAML too, with an entry on each line. It appears whole, since a router may be watching. */
     public static void write(Path file, Catalog catalog) throws IOException {
         String text = "{\"tables\": " + list(catalog.tables()) + ",\n \"copies\": " + list(catalog.copies()) + "}\n";
-        if (Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
-            Files.writeString(file, text);
-        } else {
-            Path draft = Files.writeString(file.resolveSibling(file.getFileName() + ".partial"), text);
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
-        }
+        DraftFile.write(file, text);
     }
 
     private static String list(List<?> entries) {

@@ -1,11 +1,11 @@
 package dev.tollgate.analysis.workload;
 
 import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.DraftFile;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -93,14 +93,16 @@ public record Workload(
     /** Likewise, with each line edited. */
     public long write(Path folder, UnaryOperator<TraceLine> edit) throws IOException {
         Files.createDirectories(folder);
-        Documents.write(folder.resolve("topology.json"), topology);
         long lines = 0;
-        try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(folder.resolve("trace.jsonl")))) {
+        try (DraftFile trace = new DraftFile(folder.resolve("trace.jsonl"))) {
+            OutputStream out = trace.out();
             for (TraceLine line : this) {
                 out.write(Json.bytes(edit.apply(line)));
                 out.write('\n');
                 lines++;
             }
+            Documents.replace(folder.resolve("topology.json"), topology);
+            trace.publish();
         }
         return lines;
     }
