@@ -1,6 +1,6 @@
 # FI13. With deadlines, other tenants run on a tenant's guaranteed cores
 
-Status: open
+Status: fixed
 
 In a replay, a tenant has 80 of 100 cores guaranteed. Its one query gets a floor of 0.5, and overruns by half. Another tenant's short queries run on 60 cores meanwhile, and the guaranteed query is late. Only `replay` has deadlines.
 
@@ -8,6 +8,7 @@ In a replay, a tenant has 80 of 100 cores guaranteed. Its one query gets a floor
 
 **Cause.** `RankedSharing` shares out a site's whole capacity by rank alone.
 
-**Right.** A guarantee's spare cores go to its tenant first. No fix was tried.
+**Fix.** Each guarantee is a pool with a spare of its own, in `Pools`. Its tenant's queries use that first, and compete for the common cores too. Others never use it, even while it is idle, as the manual says of guarantees.
+The baselines ignore guarantees, as before. A cluster's own sharing, in `core/spare`, is not switched on, and will need the same pools when it is.
 
-**Expected failure.** `testing/bugs/run --scripts FI13` shows it.
+**Test.** `GuaranteedSpareTest`.

@@ -103,7 +103,7 @@ final class Lane implements Watcher {
     public void recorded(int cell, Event event) {
         if (event instanceof Event.Admit admit) {
             running++;
-            note(all -> all.reserved(admit.decision()));
+            note(all -> all.reserved(admit.query(), admit.decision()));
             decided(admit.decision(), admit.billedUsd());
         } else if (event instanceof Event.Reject reject) {
             decided(reject.decision(), 0);

@@ -35,7 +35,7 @@ public enum Baseline {
     Sharing sharing(Estate estate) {
         return switch (this) {
             case FAIR -> new CentralSharing(estate, new FairShares());
-            case SMALLEST_FIRST -> new RankedSharing(estate);
+            case SMALLEST_FIRST -> RankedSharing.ofBaseline(estate);
             case SITE_QUEUE -> new CentralSharing(estate, new SiteQueues());
         };
     }

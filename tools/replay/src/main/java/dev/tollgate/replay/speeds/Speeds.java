@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.world.Scheduler;
 import java.util.HashMap;
@@ -16,10 +17,12 @@ import java.util.Map;
 public final class Speeds {
     private static final long ROUND = 500 * Scheduler.MILLISECOND;
 
+    private record Reservation(String tenant, Needs amounts) {}
+
     private final Estate estate;
     private final Scheduler scheduler;
     private final Sharing sharing;
-    private final Map<String, Needs> reservations = new HashMap<>();
+    private final Map<String, Reservation> reservations = new HashMap<>();
     private final Map<String, Run> byId = new HashMap<>();
     private long started;
     private boolean roundIsDue;
@@ -35,15 +38,16 @@ public final class Speeds {
     }
 
     /** For every admission, whatever its floor. */
-    public void reserve(String id, Placement placement) {
+    public void reserve(Query query, Placement placement) {
         Needs amounts = new Needs(placement.reserved(), estate);
-        reservations.put(id, amounts);
-        sharing.reserve(amounts);
+        reservations.put(query.id(), new Reservation(query.tenant(), amounts));
+        sharing.reserve(query.tenant(), amounts);
     }
 
     public void release(String id) {
         stop(id);
-        sharing.release(requireNonNull(reservations.remove(id)));
+        Reservation ended = requireNonNull(reservations.remove(id));
+        sharing.release(ended.tenant(), ended.amounts());
     }
 
     /** The query arrived {@code waitedS} ago. */
