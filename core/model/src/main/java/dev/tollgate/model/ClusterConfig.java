@@ -41,8 +41,13 @@ public record ClusterConfig(
     }
 
     public static ClusterConfig found(Topology topology, List<Cell> cells) {
-        topology.checkBlankTenants();
         topology.checkPatterns(List.of());
+        return likeRunning(topology, cells);
+    }
+
+    /** For a study of a cluster, which may have kept a tenant's name that a new one would refuse. */
+    public static ClusterConfig likeRunning(Topology topology, List<Cell> cells) {
+        topology.checkBlankTenants();
         return new ClusterConfig(
                 1,
                 topology,

@@ -76,7 +76,7 @@ public record ReplayOptions(
     /** With losses the number of replicas matters, so it is a real cluster's. */
     ClusterConfig charter(Topology topology) {
         Integer replicas = losses.isEmpty() ? Integer.valueOf(REPLICAS) : null;
-        return ClusterConfig.found(
+        return ClusterConfig.likeRunning(
                 topology,
                 cells == null ? CellLayout.byRegion(topology, replicas) : CellLayout.of(topology, cells, replicas));
     }
