@@ -398,6 +398,80 @@ test("a lapsed loan is not added to a current one, and a stranded quota is only 
   await opened.close();
 });
 
+/** A day of 14 tenants, the first of which has the most refusals, and of one incident. */
+async function madeUpDay() {
+  const day = await (await page.request.get(`${cluster.url}/v1/activity`, { headers: authorized() })).json();
+  const { limit: _, ...use } = day.tenants[0];
+  const tenants = Array.from({ length: 14 }, (_, index) => ({
+    ...use,
+    tenant: `t${index}`,
+    refused: { congested: 20 - index },
+  }));
+  return { ...day, tenants, incidents: [{ start: day.from, end: day.from, message: "A cut", seen_by: ["west"] }] };
+}
+
+test("an incident's refusals are counted by tenant, and an empty list names its span", async () => {
+  const opened = await openMadeUp(TOPOLOGY, {}, { "/v1/activity": await madeUpDay() });
+  const all = Array.from({ length: 1142 }, (_, index) => ({
+    id: `q${index}`,
+    tenant: index < 42 ? "few" : "many",
+    cores: 1,
+    sites: [],
+    blocked_by: [],
+  }));
+  await opened.route("**/v1/queries?*", (route) => {
+    const { tenant, cursor = 0, limit } = Object.fromEntries(new URL(route.request().url()).searchParams);
+    const rows = all.filter((row) => !tenant || row.tenant === tenant);
+    const last = Number(cursor) + Number(limit);
+    return route.fulfill({
+      json: { queries: rows.slice(cursor, last), next: last < rows.length ? `${last}` : null, missing_cells: [] },
+    });
+  });
+  await opened.click("#incidents button");
+  await opened.locator("#tally", { hasText: /^1,142 refused.*many: 1,100few: 42$/ }).waitFor();
+  await opened.fill("input[name=tenant]", "earlier");
+  await opened.press("input[name=tenant]", "Enter");
+  await opened.locator("#list", { hasText: /was refused from .* to / }).waitFor();
+  await opened.close();
+});
+
+test("the tenants keep their order under the focus, and showing all keeps the reader's place", async () => {
+  const day = await madeUpDay();
+  const opened = await openMadeUp(TOPOLOGY, {}, { "/v1/activity": () => day });
+  const focused = () => opened.evaluate(() => document.activeElement.dataset.tenant);
+  await opened.waitForSelector(".site");
+  await opened.focus("#tenant-rows [data-list=running][data-tenant=t0]");
+  day.tenants[5].refused.congested = 999;
+  await opened.locator("#tenant-rows", { hasText: "999 congested" }).waitFor();
+  assert.equal(await focused(), "t0");
+  await opened.press("[data-unfold=tenants]", "Enter");
+  assert.equal(await focused(), "t12");
+  await opened.close();
+});
+
+test("on a phone, the answer to a search comes into view past the problems", async () => {
+  const problems = Array.from({ length: 16 }, () => ({ message: "Something does not answer. ".repeat(5) }));
+  const viewport = { width: 390, height: 600 };
+  const opened = await openMadeUp(
+    TOPOLOGY,
+    { viewport },
+    {
+      "/v1/capacity": { ...busyView(TOPOLOGY), problems },
+      "/v1/queries/gone?*": { decision: "pending" },
+      "/v1/queries?state=waiting*": {
+        queries: [{ id: "gone", tenant: "t", time: 0, cores: 1, reason: "not_asked", blocked_by: [] }],
+      },
+      "/v1/activity": await madeUpDay(),
+    },
+  );
+  await opened.waitForSelector("#problems li");
+  await opened.fill("#query-id", "gone");
+  await opened.press("#query-id", "Enter");
+  const { y } = await opened.locator("#query p", { hasText: "its client has stopped asking" }).boundingBox();
+  assert.ok(y > 0 && y < viewport.height, `it is at ${y}`);
+  await opened.close();
+});
+
 test("a paused node is named, and its figures are not passed off as fresh", async () => {
   cluster.signalOwnNode("SIGSTOP");
   await shows("body.stale #stale", new RegExp(`${cluster.node}, does not answer.* \\d+ s ago`));

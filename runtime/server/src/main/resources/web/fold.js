@@ -7,8 +7,12 @@ const unfolded = new Set();
 document.addEventListener("click", (event) => {
   const name = event.target.dataset?.unfold;
   if (!name) return;
+  const { parentElement: rows } = event.target;
+  const place = rows.querySelectorAll("tbody tr").length;
   unfolded.add(name);
   document.dispatchEvent(new Event("unfold"));
+  // The button has gone, so the focus moves to the row that took its place.
+  rows.querySelector(`tbody tr:nth-child(n + ${place + 1}) button`)?.focus();
 });
 
 /** The first rows, or all of them once the reader has asked. */

@@ -1,6 +1,7 @@
 import { get, hasToken, poll } from "./api.js";
 import { action, byId, html, render, table } from "./dom.js";
 import { isDown } from "./map.js";
+import { showTally } from "./tally.js";
 import { clock, dollars, number } from "./units.js";
 
 const PERIOD_MS = 3000;
@@ -16,6 +17,7 @@ let shown = { filter: chosen(), rows: [], next: null, pages: 0 };
 
 // A list that is being read further down, or worked through by keyboard, must not shift.
 const isHeld = () => shown.pages > 1 || (shown.pages === 1 && byId("list").matches(":focus-within"));
+const spanOf = ({ from, to }) => `${clock(from)} ${to ? `to ${clock(to)}` : "on"}`;
 const refresh = poll(() => (isHeld() ? recheck() : load(null)), PERIOD_MS, { backOff: 10 });
 
 form.addEventListener("submit", (event) => {
@@ -53,6 +55,7 @@ function chosen() {
 function start() {
   shown = { filter: chosen(), rows: [], next: null, pages: 0 };
   draw("Looking…");
+  showTally(shown.filter);
   refresh();
 }
 
@@ -97,10 +100,10 @@ async function recheck() {
 
 function drawWithNotes() {
   const { filter, missing, pages, loadedAt } = shown;
-  const { from, to } = filter;
+
   const cure = pages > 1 ? "Press Filter" : "Leave the list";
   const notes = [
-    from ? `From ${clock(from)} ${to ? `to ${clock(to)}` : "on"}.` : "",
+    filter.from ? `From ${spanOf(filter)}.` : "",
     missing.length > 0 ? `Left out, since no answer came: ${missing.join(", ")}.` : "",
     isHeld() ? `Nothing is added since ${clock(loadedAt)}. ${cure} to follow it again.` : `As of ${clock(loadedAt)}.`,
   ];
@@ -121,7 +124,8 @@ function draw(note, troubled = false) {
   const headings = ["ID", "tenant", TIME_HEADINGS[filter.state], "cores>"];
   headings.push(...(running ? ["works at", "bill>"] : ["data at", "reason", "in the way"]));
   const whose = hasToken() ? ", among those that this token may see" : "";
-  const when = filter.state === "refused" ? "was refused in the last day" : `is ${filter.state}`;
+  const period = filter.from ? `from ${spanOf(filter)}` : "in the last day";
+  const when = filter.state === "refused" ? `was refused ${period}` : `is ${filter.state}`;
   const empty = pages === 0 ? "" : next ? "None so far." : `No query that fits the filter ${when}${whose}.`;
   render(byId("list-note"), html("span", { class: troubled ? "warning" : "hint" }, note));
   render(

@@ -15,6 +15,7 @@ const WAITS_BECAUSE = {
   congested: "the room is dearer for now than it is worth",
   unreachable: "something that it needs does not answer",
   over_quota: "its tenant's quota is full",
+  not_asked: "its client has stopped asking, so it is given no room",
   over_budget: "its tenant's budget is used up",
 };
 
@@ -26,6 +27,7 @@ const refresh = poll(look, PERIOD_MS);
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
   follow(byId("query-id").value.replace(PASTED_EDGES, ""));
+  byId("query").scrollIntoView({ block: "center" });
 });
 
 byId("query-id").addEventListener("input", (event) => event.target.value || follow(""));

@@ -19,6 +19,8 @@ let day = null;
 let firstSlot = 0;
 let resources = new Map();
 let limits = [];
+/** Each tenant's place in the last order. */
+let places = new Map();
 
 document.addEventListener("unfold", draw);
 
@@ -40,6 +42,10 @@ const isListed = (use) => use.limit !== undefined && use.limit.name !== OTHERS;
 function draw() {
   if (!day) return;
   const busiest = day.tenants.toSorted((a, b) => refusals(b) - refusals(a) || b.millicores - a.millicores);
+  // Rows must not move under the keyboard.
+  const place = (use) => places.get(use.tenant) ?? places.size;
+  if (byId("tenant-rows").matches(":focus-within")) busiest.sort((a, b) => place(a) - place(b));
+  places = new Map(busiest.map((use, index) => [use.tenant, index]));
   const listed = firstRows("tenants", busiest.filter(isListed));
   const others = firstRows(
     "tenants",
