@@ -1,6 +1,6 @@
 # RP3. The report ranks a dearer change first, for the same gain
 
-Status: open
+Status: fixed
 
 For the CSV example of docs/import.md, the first advice adds five servers and $3.56. The second adds four and nothing, for the same gain.
 
@@ -8,6 +8,6 @@ For the CSV example of docs/import.md, the first advice adds five servers and $3
 
 **Cause.** `Remedies.best` sorts by the gain alone.
 
-**Right.** A tie is broken by cost. No fix was tried.
+**Fix.** A tie is broken by the bill.
 
-**Expected failure.** `testing/bugs/run --scripts RP3` shows it.
+**Test.** `RemediesTest.ofTwoEqualGainsTheCheaperComesFirst`.

@@ -1,13 +1,14 @@
 # RP5. The report and `what-if` differ on an advised wait
 
-Status: open
+Status: fixed
 
-A trace ends busy, and its report advises a wait, with 40% refused. `what-if --max-wait-s 60` gives 20%.
+A trace ends busy, and its report advises a wait. Of six pairs of queries, the report had 8.3% refused with that wait, and `what-if --max-wait-s 60` none. The tester's own trace gave 40% and 20%, which was not repeated.
 
 **Found by** a tester that was a model.
 
-**Cause.** The report's trial lets no query wait past the last arrival, and `what-if` does.
+**Cause.** The report's trial let no query wait past the last arrival, and `what-if` does.
 
-**Right.** The same figures, as docs/reports.md promises. No fix was tried.
+**Fix.** The trial is now the same replay as `what-if`'s. Queries that get in after the last arrival are left out only when changes are ranked, and the report gives the refusals that way too.
+To cut `what-if`'s waits short instead would have shown no gain for a batch that arrives all at once.
 
-**Expected failure.** `testing/bugs/run --scripts RP5` shows it.
+**Test.** `TrueFiguresTest.anAdvisedWaitHasTheFiguresOfWhatIfThoughTheTraceEndsBusy`.

@@ -1,6 +1,6 @@
 # RP7. The report still draws empty charts
 
-Status: open
+Status: fixed
 
 For 15 minutes of `calm`, and both examples of docs/import.md, the map of the sites' prices is blank. The CSV example's refusals are dots that the grid lines hide, and `calm`'s idle links are deep red. It is the rest of [W28](bug-W28-report-empty-charts.md).
 
@@ -8,6 +8,6 @@ For 15 minutes of `calm`, and both examples of docs/import.md, the map of the si
 
 **Cause.** For the map, `heatMap` tests for 0, and `priceScale` for 1e-9.
 
-**Right.** A sentence, or visible marks. No fix was tried.
+**Fix.** A map whose highest figure has no colour is a sentence. Prices that are negligible beside the arriving value no longer set the scale, so idle links are not red. A figure that stands alone is a wide dot.
 
-**Expected failure.** `testing/bugs/run --scripts RP7` shows it. It covers only the map.
+**Test.** `report.test.js`: "draws no map of prices that are next to nothing, and shows a lone figure as a dot".

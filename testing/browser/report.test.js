@@ -74,6 +74,16 @@ before(async () => {
       steady(25, () => ({})).map((line, hour) => JSON.stringify({ ...JSON.parse(line), at_s: 3600 * hour })),
     ),
     write(
+      "one-query",
+      [{ name: "*", max_cores: 1 }],
+      steady(1, () => ({})),
+    ),
+    write(
+      "calm",
+      [],
+      steady(60, () => ({ cores: 0.1 })),
+    ),
+    write(
       "guarantee",
       [{ name: "idle", guaranteed_cores: { [NEAR]: 24 } }],
       steady(60, () => ({ runs: 3 })),
@@ -164,6 +174,36 @@ test("gives a sentence in place of each chart that would be empty", async () => 
   assert.equal(await admitted.innerText("#worth h2"), "Refusals against the bill");
 });
 
+test("tells a month's figures from the trace's", async () => {
+  const page = await open("monthly-budget");
+  assert.match(await page.innerText("#headline"), /8\d(\.\d)?% of queries are refused in a month/);
+  assert.match(await page.innerText("section:has(#policies)"), /that of the trace itself.*tollgate\s+0%.*\$0\.25/s);
+});
+
+test("draws no map of prices that are next to nothing, and shows a lone figure as a dot", async () => {
+  const calm = await open("calm");
+  assert.equal(await calm.locator("#maps canvas[aria-label='Their prices']").count(), 0);
+  const widths = await (await open("one-query")).$$eval("#plots path[d^=M]", (paths) =>
+    paths.map((path) => Number.parseFloat(getComputedStyle(path).strokeWidth)),
+  );
+  assert.ok(Math.max(...widths) >= 5);
+});
+
+test("has plain words for one query, unlisted tenants and a filter that finds nothing", async () => {
+  const page = await open("one-query");
+  assert.match(await page.innerText("#about"), /: 1 query, on 2 sites$/);
+  assert.match(await page.innerText("#enlarge"), /quota of cores of the unlisted tenants\s+1\s+1 core\s/);
+  await page.fill("#filter", "nowhere");
+  assert.equal(await page.innerText("#maps"), "No site or link has such a name.");
+  assert.equal(await page.evaluate("dollars(1234)"), "$1,234");
+});
+
+test("keeps the label of a point with no bill clear of the axis", async () => {
+  const page = await open("one-query");
+  const axis = await page.$eval("#trade-off .grid", (line) => line.getBoundingClientRect().left);
+  assert.ok((await page.locator("#trade-off text", { hasText: "as set" }).boundingBox()).x >= axis - 2);
+});
+
 test("blames idle guaranteed cores, not the site", async () => {
   const page = await open("guarantee");
   assert.match(await page.innerText("#reasons li b"), /^100%: The cores that it needed stood idle/);
@@ -183,7 +223,10 @@ test("credits a wait with no more than it gains in lasting traffic, and gives it
   assert.match(short, /too short to show whether waiting would help/);
   // The site can run two queries in three, however they wait.
   const long = await (await open("long-overload")).innerText("#changes");
-  assert.match(long, /max_wait_s\)\.\s+Refusals go from 50% to 33(\.\d)?% .* wait over 2 s, for [\d.]+ s on average/);
+  assert.match(
+    long,
+    /max_wait_s\)\.\s+Refusals go from 50% .* If it went on, 33(\.\d)?% of the value .* wait over 2 s, for [\d.]+ s on average/,
+  );
 });
 
 test("sets an edited estate beside today's", async () => {

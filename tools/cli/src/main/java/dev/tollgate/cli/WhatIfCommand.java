@@ -45,6 +45,7 @@ import picocli.CommandLine.Option;
 final class WhatIfCommand implements Callable<Integer> {
     private static final String AS_IT_IS = "as it is";
     private static final Pattern LINK = Pattern.compile("([^,>]+)[,>]([^,>]+)");
+    private static final Pattern EQUAL_RULES = Pattern.compile("lift|keep");
     private static final Pattern COPY = Pattern.compile("(.+)=([^=:]+):(\\d{1,6})");
 
     /**
@@ -104,6 +105,14 @@ final class WhatIfCommand implements Callable<Integer> {
             description = "An edited catalog, as from advise. Needs --catalog.")
     @Nullable
     Path editedCatalog;
+
+    @Option(
+            names = "--equal-rules",
+            paramLabel = "lift|keep",
+            description =
+                    "Whether a query's allowed_sites that equal those of --catalog go with an edit, or are its own.")
+    @Nullable
+    String equalRules;
 
     @Option(names = "--report", paramLabel = "FILE", description = "Gets a web page that compares the two.")
     @Nullable
@@ -174,7 +183,7 @@ final class WhatIfCommand implements Callable<Integer> {
 
     private ReportScenario edit(ReportScenario before, List<TraceLine> lines) throws IOException {
         ReportScenario after = edited == null ? before : before.withTopology(Documents.read(edited, Topology.class));
-        after = editedCatalog == null ? after : withCatalog(after, editedCatalog);
+        after = editedCatalog == null ? after : withEqualRules(withCatalog(after, editedCatalog), lines);
         after = maxWaitS == null ? after : after.withMaxWaitS(Require.between("--max-wait-s", maxWaitS, 0, 86_400));
         for (var site : servers.entrySet()) {
             after = after.withServers(site.getKey(), site.getValue());
@@ -203,6 +212,26 @@ final class WhatIfCommand implements Callable<Integer> {
                     .formatted(Terminal.safe(text), Copying.readsServed(lines, tables, copy.group(1), days)));
         }
         return after;
+    }
+
+    /** A trace does not say whether a rule came from the catalog, and a guess either way would misstate the gain. */
+    private ReportScenario withEqualRules(ReportScenario lifting, List<TraceLine> lines) {
+        if (equalRules != null) {
+            return match("--equal-rules", equalRules, EQUAL_RULES, "lift, or keep")
+                            .group()
+                            .equals("lift")
+                    ? lifting
+                    : lifting.keepingEveryRule();
+        }
+        long lifted = lifting.liftedQueries(lines);
+        if (lifted > 0) {
+            throw new InvalidInputException(
+                    "--equal-rules",
+                    ("is needed, since %,d queries have allowed_sites that the edit lifts from the catalog. Give lift if they"
+                                    + " have them only from the catalog, as after import, or keep if they are their own.")
+                            .formatted(lifted));
+        }
+        return lifting;
     }
 
     /** A misspelt name would seem to show that the quota does not matter. */

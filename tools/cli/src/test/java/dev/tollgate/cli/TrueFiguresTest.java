@@ -207,7 +207,7 @@ class TrueFiguresTest {
 
         String ruled = TRANSFER.replace("\"gb\"", "\"allowed_sites\": [\"a\"], \"gb\"");
         write("", 3, index -> line(index, 20 * index, ruled));
-        assertThat(admittedBeforeAndAfter(confined, open)).containsExactly(0, 3);
+        assertThat(admittedBeforeAndAfter(confined, open, "--equal-rules=lift")).containsExactly(0, 3);
         assertThat(admittedBeforeAndAfter(open, open)).as("a query's own rule").containsExactly(0, 0);
     }
 
@@ -265,7 +265,7 @@ class TrueFiguresTest {
     void whatTrafficWouldCostIncludesWhatItsBudgetRefused() throws IOException {
         write("{name: etl, max_monthly_usd: 12}", 25, hour -> line(hour, 3600 * hour, TRANSFER));
         JsonNode month = whatIf("--servers=a=11").at("/totals/1");
-        assertThat(month.at("/overruns/0/wanted_usd").asDouble()).isCloseTo(25 * 30, within(1e-3));
+        assertThat(month.at("/overruns/0/wanted_usd").asDouble()).isCloseTo(24 * 30, within(1e-3));
         assertThat(month.get("usd").asDouble()).isCloseTo(12, within(1e-6));
     }
 
@@ -273,7 +273,7 @@ class TrueFiguresTest {
     void aDailyBudgetIsRaisedToAWholeDaysCostThoughTheTraceBeginsAtNoon() throws IOException {
         write("{name: etl, max_daily_usd: 7}", 25, hour -> line(hour, 3600 * (12 + hour), TRANSFER));
         JsonNode report = report("replay", "--compare=tollgate", "--today=tollgate");
-        assertThat(report.at("/totals/0/overruns/0/wanted_usd").asDouble()).isCloseTo(25, within(1e-3));
+        assertThat(report.at("/totals/0/overruns/0/wanted_usd").asDouble()).isCloseTo(24, within(1e-3));
         assertThat(report.at("/changes/best")).hasSize(1);
         assertThat(report.at("/changes/best/0/description").asText()).startsWith("Raise the max_daily_usd");
         assertThat(report.at("/changes/best/0/trial/totals/refused_percent").asDouble())
@@ -289,9 +289,71 @@ class TrueFiguresTest {
         assertThat(changes.path("too_short_for_budget").asBoolean()).isTrue();
     }
 
-    private List<Integer> admittedBeforeAndAfter(Path catalog, Path edited) throws IOException {
-        JsonNode runs =
-                whatIf("--catalog=" + catalog, "--edited-catalog=" + edited).get("runs");
+    @Test
+    void aRuleThatMayBeTheQuerysOwnIsNotLiftedOnAGuess() throws IOException {
+        Path open = Files.move(catalog("{name: t, sites: [a], gb: 10}"), folder.resolve("open.yaml"));
+        Path confined = catalog("{name: t, sites: [a], gb: 10, allowed_sites: [a]}");
+        write(
+                "",
+                3,
+                index -> line(index, 20 * index, TRANSFER.replace("\"gb\"", "\"allowed_sites\": [\"a\"], \"gb\"")));
+
+        assertThat(onTrace("what-if", "--catalog=" + confined, "--edited-catalog=" + open))
+                .isEqualTo(2);
+        assertThat(admittedBeforeAndAfter(confined, open, "--equal-rules=keep")).containsExactly(0, 0);
+    }
+
+    @Test
+    void aLimitThatHidesBehindAnotherIsNamedAndCured() throws IOException {
+        write(
+                "{name: etl, max_cores: 90, max_gbps: 1}",
+                3,
+                index -> line(index, 20 * index, TRANSFER.replace("\"cores\": 1", "\"cores\": 200")));
+
+        JsonNode report = report("replay", "--compare=tollgate", "--today=tollgate");
+
+        assertThat(report.at("/runs/0/obstacles").findValuesAsText("kind"))
+                .containsExactlyInAnyOrder("SITE", "CORE_QUOTA", "BANDWIDTH_QUOTA");
+        assertThat(report.at("/changes/best/0/description").asText()).contains("site b", "max_cores", "max_gbps");
+        assertThat(report.at("/changes/best/0/trial/summary/admitted").asInt()).isEqualTo(3);
+    }
+
+    @Test
+    void aCapOnEachQuerysBillIsNamedWithItsTenant() throws IOException {
+        write("{name: etl, max_query_usd: 0.01}", 3, index -> line(index, 20 * index, TRANSFER));
+
+        JsonNode cure =
+                report("replay", "--compare=tollgate", "--today=tollgate").at("/changes/best/0");
+
+        assertThat(cure.path("description").asText()).isEqualTo("Remove the max_query_usd of the tenant etl");
+        assertThat(cure.at("/trial/summary/admitted").asInt()).isEqualTo(3);
+    }
+
+    @Test
+    void anAdvisedWaitHasTheFiguresOfWhatIfThoughTheTraceEndsBusy() throws IOException {
+        write("", 12, index -> line(index, index / 2 * 200 + index % 2, WHOLE_SITE));
+
+        JsonNode wait =
+                report("replay", "--compare=tollgate", "--today=tollgate").at("/changes/best/1");
+
+        assertThat(wait.get("description").asText()).contains("max_wait_s");
+        assertThat(wait.at("/trial/totals")).isEqualTo(whatIf("--max-wait-s=60").at("/totals/0"));
+        assertThat(wait.at("/trial/after_end_percent").asDouble()).isCloseTo(100.0 / 12, within(1e-6));
+    }
+
+    @Test
+    void aLimitThatAClusterKeptThoughItLooksLikeAPatternIsReplayed() throws IOException {
+        write("{name: 'et*', max_cores: 0.5}", 3, index -> line(index, 20 * index, TRANSFER));
+
+        assertThat(replay(folder.resolve("trace.jsonl"))).hasSize(3).containsOnly("admit");
+        assertThat(onTrace("what-if", "--servers=a=11")).isZero();
+    }
+
+    private List<Integer> admittedBeforeAndAfter(Path catalog, Path edited, String... more) throws IOException {
+        JsonNode runs = whatIf(
+                        Stream.concat(Stream.of("--catalog=" + catalog, "--edited-catalog=" + edited), Stream.of(more))
+                                .toArray(String[]::new))
+                .get("runs");
         return List.of(
                 runs.at("/1/summary/admitted").asInt(),
                 runs.at("/0/summary/admitted").asInt());

@@ -1,7 +1,9 @@
 package dev.tollgate.analysis.advice;
 
 import java.util.ArrayList;
+import java.util.DoubleSummaryStatistics;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The rhythm of a trace's arrivals, which tells for how long the trace stands. */
 public final class Arrivals {
@@ -17,6 +19,9 @@ public final class Arrivals {
 
     /** One query's bill, or one gap between arrivals, that is more of the whole than this says too much about it. */
     private static final double MOST_OF_ONE = 0.1;
+
+    /** Bursts whose lengths are within this factor have a rhythm. */
+    private static final double STEADY = 1.25;
 
     private record Pause(double fromS, double toS) {
         double seconds() {
@@ -60,7 +65,31 @@ public final class Arrivals {
                 .filter(pause -> offS(pause) <= Math.min(DRIFT_S, pause.seconds() / 4))
                 .mapToDouble(Pause::seconds)
                 .max()
-                .orElse(0);
+                .orElseGet(this::missingOfOwnRhythmS);
+    }
+
+    /**
+     * For bursts that are neither daily nor weekly. Each burst has a pause to go with it, and the trace holds one pause for
+     * its first and last together, which may be cut short.
+     */
+    private double missingOfOwnRhythmS() {
+        List<Pause> between = pauses.stream()
+                .filter(pause -> pause.seconds() >= longestPauseS / 2)
+                .toList();
+        if (between.size() < 2) {
+            return 0;
+        }
+        // A lone query is a burst of a second.
+        DoubleSummaryStatistics burstsS = IntStream.range(1, between.size())
+                .mapToDouble(index -> between.get(index).fromS - between.get(index - 1).toS + 1)
+                .summaryStatistics();
+        double burstS = burstsS.getAverage();
+        double pauseS = between.stream().mapToDouble(Pause::seconds).average().orElseThrow();
+        boolean areChanceLulls =
+                burstS > pauseS && (burstsS.getCount() < 3 || burstsS.getMax() > STEADY * burstsS.getMin());
+        double bursts = Math.min(1, (between.get(0).fromS - firstS + 1) / burstS)
+                + Math.min(1, (lastS - between.get(between.size() - 1).toS + 1) / burstS);
+        return areChanceLulls ? 0 : Math.max(0, bursts - 1) * pauseS;
     }
 
     /** How far the trace's ends are from where this pause would recur. */

@@ -45,6 +45,20 @@ public final class Copying {
         });
     }
 
+    /** Whether one of its inputs has the allowed sites of the first catalog, and the edited one allows others. */
+    public static boolean hasLiftedRule(TraceLine line, Catalog first, Catalog edited) {
+        return line.query().inputs().stream().anyMatch(input -> {
+            String table = TableNames.of(line.query(), input);
+            List<String> own = input.allowedSites();
+            Catalog.Table before = table.isEmpty() ? null : first.entryOf(table);
+            if (own == null || before == null || !own.equals(before.allowedSites())) {
+                return false;
+            }
+            Catalog.Table after = edited.entryOf(table);
+            return after == null || after.allowedSites() == null || !own.containsAll(after.allowedSites());
+        });
+    }
+
     /** Whether one of its inputs may go to fewer sites than the catalog allows. */
     public static boolean isStricterThan(TraceLine line, Catalog catalog) {
         return line.query().inputs().stream().anyMatch(input -> {

@@ -12,6 +12,7 @@ import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplaySummary;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 /** Replays one trace in several scenarios, on all cores, and gathers what a report needs. */
 public final class Comparison {
     private static final List<Double> ADMISSION_USD = List.of(0.1, 1.0, 10.0, 100.0, 1000.0);
+
+    private static final int MOST_WIDENINGS = 3;
+
+    private record Tried(Report.Trial trial, List<Obstacle> left) {}
 
     private final List<TraceLine> trace;
     private final Periods periods;
@@ -73,11 +78,21 @@ public final class Comparison {
         List<Remedy> all = new ArrayList<>(remedies.toTry());
         all.addAll(settings.values());
         // A slice of a trace has other bursts and other large transfers than the whole, so its bill can differ in sign.
-        Map<Remedy, Report.Trial> trials = all.parallelStream().collect(Collectors.toMap(change -> change, change -> {
+        Function<Remedy, Tried> replay = change -> {
             Recording.Run run = record(change.description(), change.edit().apply(subject), ReplayObserver.NONE);
-            return new Report.Trial(run.summary(), totals(run, tracesPerMonth));
-        }));
-        Function<Remedy, Report.Trial> after = change -> requireNonNull(trials.get(change));
+            return new Tried(
+                    new Report.Trial(run.summary(), totals(run, tracesPerMonth), run.afterEndPercent()),
+                    run.obstacles());
+        };
+        Map<Remedy, Tried> trials =
+                new HashMap<>(all.parallelStream().collect(Collectors.toMap(change -> change, replay)));
+        Remedy widest = remedies.widest();
+        for (int round = 0; widest != null; round++) {
+            Tried tried = trials.computeIfAbsent(widest, replay);
+            widest = round < MOST_WIDENINGS ? remedies.widenedFor(tried.left()) : null;
+        }
+        Function<Remedy, Report.Trial> after =
+                change -> requireNonNull(trials.get(change)).trial();
         Report.Changes changes = new Report.Changes(
                 remedies.best(after),
                 remedies.toTry().stream().map(Remedy::description).toList(),
@@ -89,7 +104,9 @@ public final class Comparison {
                 .toList();
         List<Totals> totals =
                 runs.stream().map(run -> totals(run, tracesPerMonth)).toList();
-        return new Report(title, periods, tracesPerMonth, runs, totals, baseline, changes, tradeOff, bound);
+        List<Recording.Run> shown = new ArrayList<>(runs);
+        shown.set(0, now.withMore(remedies.hidden()));
+        return new Report(title, periods, tracesPerMonth, shown, totals, baseline, changes, tradeOff, bound);
     }
 
     /** Those of a month, or of the trace if {@code tracesPerMonth} is null. */

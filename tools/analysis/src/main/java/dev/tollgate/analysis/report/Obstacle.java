@@ -5,7 +5,7 @@ import dev.tollgate.model.BillingPeriod;
 import java.util.Map;
 
 /**
- * Something that stood in the way of queries. Amounts are in cores, Gbit/s or dollars.
+ * Something that stood in the way of queries. Amounts are in cores, Gbit/s, dollars or seconds.
  *
  * @param name a site, a tenant, or {@code a<>b} for both directions of a link
  * @param blame the refused value. A rejection shares it among the resources that it names.
@@ -39,6 +39,20 @@ record Obstacle(
                 Map.of());
     }
 
+    /** One refusal by a limit on each of a tenant's queries. */
+    static Obstacle ofCap(Kind kind, String tenant, double cap, double value) {
+        return new Obstacle(kind, tenant, cap, 1, value, 0, 0, false, Map.of());
+    }
+
+    boolean isSameAs(Obstacle other) {
+        return kind == other.kind && name.equals(other.name);
+    }
+
+    /** Whether it would refuse some query even on an idle estate. */
+    boolean refusesAlone() {
+        return needed > 0 || !contended;
+    }
+
     Obstacle wanting(double size) {
         return new Obstacle(kind, name, capacity, refused, blame, needed, size, contended, peakUse);
     }
@@ -64,6 +78,8 @@ record Obstacle(
         BANDWIDTH_QUOTA(1e6),
         DAILY_BUDGET(1e6),
         MONTHLY_BUDGET(1e6),
+        BILL_CAP(1),
+        LEASE_CAP(1),
         /** The cores of a site that stand idle, since they are guaranteed to other tenants. */
         GUARANTEES(1e3);
 

@@ -1,5 +1,7 @@
 package dev.tollgate.analysis.report;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.analysis.report.Obstacle.Kind;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Decision;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Why queries were refused, and what stood in their way. */
@@ -48,6 +51,7 @@ final class Obstacles {
     private final Loads loads;
     private final Map<String, Cause> causes = new TreeMap<>();
     private final Map<Key, Tally> tallies = new LinkedHashMap<>();
+    private final Map<Key, Obstacle> caps = new LinkedHashMap<>();
     private double shortestWaitS = Double.MAX_VALUE;
 
     Obstacles(Estate estate, double originS) {
@@ -73,8 +77,9 @@ final class Obstacles {
 
     /** The worst first. */
     List<Obstacle> obstacles() {
-        return tallies.entrySet().stream()
-                .map(one -> obstacle(one.getKey(), one.getValue()))
+        return Stream.concat(
+                        tallies.entrySet().stream().map(one -> obstacle(one.getKey(), one.getValue())),
+                        caps.values().stream())
                 .sorted(Comparator.comparingDouble(Obstacle::blame).reversed())
                 .toList();
     }
@@ -108,9 +113,18 @@ final class Obstacles {
         String cause = cause(query, rejection.reason(), worst);
         causes.merge(cause, new Cause(cause, 1, rejection.reason(), rejection.message()), Cause::plus);
         TenantLimit rules = estate.rulesOf(query.tenant());
+        if (cause.equals("max_query_usd")) {
+            capped(Obstacle.ofCap(Kind.BILL_CAP, rules.name(), requireNonNull(rules.maxQueryUsd()), query.value()));
+        } else if (cause.equals("max_lease_s")) {
+            capped(Obstacle.ofCap(Kind.LEASE_CAP, rules.name(), requireNonNull(rules.maxLeaseS()), query.value()));
+        }
         if (rejection.retryable()) {
             shortestWaitS = Math.min(shortestWaitS, rules.maxWaitS(query));
         }
+    }
+
+    private void capped(Obstacle cap) {
+        caps.merge(new Key(cap.kind(), cap.name()), cap, Obstacle::plus);
     }
 
     private Resource resource(Decision.Blocker blocker) {

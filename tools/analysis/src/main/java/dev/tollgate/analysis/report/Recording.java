@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one replay did with a trace, summed up as it happens. A query counts in the period of its arrival. */
@@ -47,6 +48,7 @@ public final class Recording implements ReplayObserver {
      * @param largestUsd the largest bill of one query
      * @param chance by what share the refused value would vary, if each refusal were a matter of chance
      * @param admittedAfterEnd queries that waited until after the last arrival, when room came for nothing
+     * @param afterEndPercent their share of the value
      */
     public record Run(
             String name,
@@ -56,13 +58,35 @@ public final class Recording implements ReplayObserver {
             double largestUsd,
             double chance,
             long admittedAfterEnd,
+            double afterEndPercent,
             double shortestWaitS,
             List<Obstacles.Cause> causes,
             List<Obstacle> obstacles,
             List<Count> periods,
             Map<Integer, Count> sizes,
             List<Map.Entry<String, Count>> tenants,
-            List<Track> tracks) {}
+            List<Track> tracks) {
+        Run withMore(List<Obstacle> hidden) {
+            List<Obstacle> all =
+                    Stream.concat(obstacles.stream(), hidden.stream()).toList();
+            return new Run(
+                    name,
+                    summary,
+                    bills,
+                    upkeepUsdPerDay,
+                    largestUsd,
+                    chance,
+                    admittedAfterEnd,
+                    afterEndPercent,
+                    shortestWaitS,
+                    causes,
+                    all,
+                    periods,
+                    sizes,
+                    tenants,
+                    tracks);
+        }
+    }
 
     private final Estate estate;
     private final Periods periods;
@@ -78,6 +102,7 @@ public final class Recording implements ReplayObserver {
     private double refusedValue;
     private double refusedValueSquares;
     private long admittedAfterEnd;
+    private double valueAfterEnd;
 
     /** {@code also} hears of each decision. */
     Recording(Estate estate, Periods periods, ReplayObserver also) {
@@ -104,7 +129,10 @@ public final class Recording implements ReplayObserver {
         obstacles.add(line, decision, billedUsd, atS);
         bills.add(line, decision, billedUsd);
         if (decision instanceof Decision.Admission admission) {
-            admittedAfterEnd += atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S ? 1 : 0;
+            if (atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S) {
+                admittedAfterEnd++;
+                valueAfterEnd += line.query().value();
+            }
             fills.admitted(admission.placement(), atS, atS + line.runsS());
             count(line, true, billedUsd);
         } else {
@@ -152,6 +180,11 @@ public final class Recording implements ReplayObserver {
                 bills.largestUsd(),
                 refusedValue == 0 ? 0 : Math.sqrt(refusedValueSquares) / refusedValue,
                 admittedAfterEnd,
+                valueAfterEnd == 0
+                        ? 0
+                        : 100
+                                * valueAfterEnd
+                                / Stream.of(byPeriod).mapToDouble(Count::value).sum(),
                 obstacles.shortestWaitS(),
                 obstacles.causes(),
                 obstacles.obstacles(),

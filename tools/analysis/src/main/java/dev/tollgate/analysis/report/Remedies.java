@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Which changes to try on a run, and which of them to recommend. */
@@ -34,6 +35,13 @@ final class Remedies {
     /** For obstacles that hide each other, such as a site and the link to it. */
     private final List<Remedy> together;
 
+    private final List<Remedy> largest = new ArrayList<>();
+    private final List<Remedy> widened = new ArrayList<>();
+    private final boolean sizesBudgets;
+    private final ReportScenario now;
+    private final List<Obstacle> known;
+    private final List<Obstacle> hidden = new ArrayList<>();
+    private final double afterEndPercent;
     private final boolean tooShortForWait;
     private final boolean tooShortForBudget;
     private final double refusedPercent;
@@ -42,7 +50,8 @@ final class Remedies {
     Remedies(ReportScenario now, Recording.Run run, Totals totals, double spanS, @Nullable Double tracesPerMonth) {
         List<Obstacle> obstacles = withOverruns(run.obstacles(), totals, tracesPerMonth);
         // A budget that lasted such a trace would run out soon after it.
-        tooShortForBudget = spanS < Advice.WHOLE_DAY_S
+        sizesBudgets = spanS >= Advice.WHOLE_DAY_S;
+        tooShortForBudget = !sizesBudgets
                 && obstacles.stream().anyMatch(obstacle -> obstacle.kind().isBudget());
         obstacles.stream()
                 .filter(obstacle -> !(tooShortForBudget && obstacle.kind().isBudget()))
@@ -52,12 +61,12 @@ final class Remedies {
                 .map(obstacle -> new Sizes(obstacle.kind(), Remedy.sizesFor(obstacle, now)))
                 .filter(sizes -> !sizes.remedies().isEmpty())
                 .forEach(singles::add);
-        together = singles.size() < 2
-                ? List.of()
-                : List.of(Remedy.together(singles.stream()
-                        .map(Sizes::remedies)
-                        .map(sizes -> sizes.get(sizes.size() - 1))
-                        .toList()));
+        singles.forEach(
+                sizes -> largest.add(sizes.remedies().get(sizes.remedies().size() - 1)));
+        together = largest.size() < 2 ? List.of() : List.of(Remedy.together(List.copyOf(largest)));
+        this.now = now;
+        known = obstacles;
+        afterEndPercent = run.afterEndPercent();
         refusedPercent = totals.refusedPercent();
         leastGain = Math.min(MOST_CHANCE, Math.max(LEAST_GAIN, run.chance()));
         boolean impatient = run.shortestWaitS() < Remedy.WAIT_S;
@@ -71,7 +80,45 @@ final class Remedies {
         List<Remedy> all = new ArrayList<>();
         singles.forEach(sizes -> all.addAll(sizes.remedies()));
         all.addAll(together);
+        all.addAll(widened);
         return all;
+    }
+
+    /** Of those to try, the one that removes every obstacle. Null if there is none. */
+    @Nullable
+    Remedy widest() {
+        return Stream.concat(together.stream(), largest.stream()).findFirst().orElse(null);
+    }
+
+    /**
+     * A rejection names only the first limit that a query meets. This takes the obstacles that the widest change left, and
+     * returns a wider one if any of them was hidden before.
+     */
+    @Nullable
+    Remedy widenedFor(List<Obstacle> left) {
+        int before = largest.size();
+        for (Obstacle one : left) {
+            if (one.refusesAlone()
+                    && Stream.concat(known.stream(), hidden.stream()).noneMatch(one::isSameAs)
+                    && hidden.size() < OBSTACLES_TRIED) {
+                hidden.add(one);
+                if (sizesBudgets || !one.kind().isBudget()) {
+                    Remedy.sizesFor(one, now).stream()
+                            .reduce((smaller, larger) -> larger)
+                            .ifPresent(largest::add);
+                }
+            }
+        }
+        if (largest.size() == before) {
+            return null;
+        }
+        Remedy wider = Remedy.together(List.copyOf(largest));
+        widened.add(wider);
+        return wider;
+    }
+
+    List<Obstacle> hidden() {
+        return hidden;
     }
 
     boolean tooShortForBudget() {
@@ -89,8 +136,14 @@ final class Remedies {
         if (best.isEmpty()) {
             bestOf(new Sizes(null, together), after).ifPresent(best::add);
         }
+        double mostGain =
+                best.stream().mapToDouble(change -> gain(change.trial())).max().orElse(0);
+        bestOf(new Sizes(null, widened), after)
+                .filter(change -> gain(change.trial()) > mostGain)
+                .ifPresent(best::add);
         return best.stream()
-                .sorted(Comparator.comparingDouble(change -> -gain(change.trial())))
+                .sorted(Comparator.<Report.Change>comparingDouble(change -> -gain(change.trial()))
+                        .thenComparingDouble(change -> change.trial().totals().usd()))
                 .limit(SHOWN)
                 .toList();
     }
@@ -115,8 +168,11 @@ final class Remedies {
         return Optional.ofNullable(step);
     }
 
+    /** A longer wait lets more in once the traffic has stopped, which is no gain. */
     private double gain(Report.Trial trial) {
-        return refusedPercent - trial.totals().refusedPercent();
+        return refusedPercent
+                - trial.totals().refusedPercent()
+                - Math.max(0, trial.afterEndPercent() - afterEndPercent);
     }
 
     /** The trace's obstacles, and the budgets that would run out only later in the month. The worst first. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.TenantLimit;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
@@ -84,6 +85,8 @@ record Remedy(String description, UnaryOperator<ReportScenario> edit) {
             case BANDWIDTH_QUOTA -> higherLimit(obstacle, "max_gbps", to);
             case DAILY_BUDGET -> higherLimit(obstacle, "max_daily_usd", to);
             case MONTHLY_BUDGET -> higherLimit(obstacle, "max_monthly_usd", to);
+            case BILL_CAP -> noLimit(obstacle, "max_query_usd");
+            case LEASE_CAP -> noLimit(obstacle, "max_lease_s");
         };
     }
 
@@ -103,8 +106,17 @@ record Remedy(String description, UnaryOperator<ReportScenario> edit) {
 
     private static Remedy higherLimit(Obstacle limit, String field, double to) {
         return new Remedy(
-                "Raise the " + field + " of the tenant " + limit.name() + span(limit.capacity(), to),
+                "Raise the " + field + " of " + tenant(limit.name()) + span(limit.capacity(), to),
                 now -> now.withLimit(limit.name(), field, to));
+    }
+
+    private static Remedy noLimit(Obstacle limit, String field) {
+        return new Remedy(
+                "Remove the " + field + " of " + tenant(limit.name()), now -> now.withoutLimit(limit.name(), field));
+    }
+
+    private static String tenant(String name) {
+        return name.equals(TenantLimit.OTHERS) ? "the unlisted tenants (*)" : "the tenant " + name;
     }
 
     /** Each tenant is left that share of the most that it used of its guarantee. */
@@ -118,7 +130,7 @@ record Remedy(String description, UnaryOperator<ReportScenario> edit) {
             double to = Math.ceil(share * Math.min(from, peak));
             if (to < from) {
                 lowered.put(tenant, to);
-                changes.add("the tenant " + tenant + span(from, to));
+                changes.add(tenant(tenant) + span(from, to));
             }
         });
         if (!lowered.isEmpty()) {

@@ -31,8 +31,12 @@ public record Report(
         Changes changes,
         List<Setting> tradeOff,
         @Nullable Bound bound) {
-    /** The first run again, with something changed. */
-    public record Trial(ReplaySummary summary, Totals totals) {}
+    /**
+     * The first run again, with something changed.
+     *
+     * @param afterEndPercent the share of the value that got in only after the last arrival, when room came for nothing
+     */
+    public record Trial(ReplaySummary summary, Totals totals, double afterEndPercent) {}
 
     /**
      * What would help the first run.

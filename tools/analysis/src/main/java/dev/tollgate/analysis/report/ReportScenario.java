@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param catalog if given, it says where the inputs can be read, and its copies' feeds take from the links
  * @param firstCatalog the catalog before any edit, from which the trace is taken to have its allowed sites
  * @param maxWaitS if given, every query waits so long for room
- * @param leastWaitS a query that may wait less waits so long, but not past the trace's end, when room comes for nothing
+ * @param leastWaitS a query that may wait less waits so long
  */
 public record ReportScenario(
         Topology topology,
@@ -59,6 +59,19 @@ public record ReportScenario(
     public ReportScenario withCatalog(Catalog other) {
         return new ReportScenario(
                 topology, options, other, firstCatalog == null ? other : firstCatalog, maxWaitS, leastWaitS);
+    }
+
+    /** Takes all of the trace's allowed sites for the queries' own. */
+    public ReportScenario keepingEveryRule() {
+        return new ReportScenario(topology, options, catalog, null, maxWaitS, leastWaitS);
+    }
+
+    /** How many of the queries lose a rule because it equals the first catalog's. */
+    public long liftedQueries(List<TraceLine> trace) {
+        return trace.stream()
+                .filter(line ->
+                        catalog != null && firstCatalog != null && Copying.hasLiftedRule(line, firstCatalog, catalog))
+                .count();
     }
 
     public ReportScenario withMaxWaitS(double seconds) {
@@ -90,6 +103,10 @@ public record ReportScenario(
     /** Sets one field of a tenant's limits, by its name in the topology. */
     public ReportScenario withLimit(String tenant, String field, double value) {
         return withLimits(tenant, field, limits -> limits.put(field, value));
+    }
+
+    ReportScenario withoutLimit(String tenant, String field) {
+        return withLimits(tenant, field, limits -> limits.remove(field));
     }
 
     ReportScenario withGuarantee(String tenant, String site, double cores) {
@@ -125,11 +142,11 @@ public record ReportScenario(
 
     ReplaySummary replay(List<TraceLine> trace, ReplayObserver observer) {
         Estate estate = Estate.of(topology);
-        double endS = trace.get(trace.size() - 1).atS();
+
         Replay.refuseDeadlines(trace, estate);
         Iterable<TraceLine> lines = () -> trace.stream()
                 .map(line -> catalog == null ? line : Copying.applyTo(withOwnRules(line), catalog))
-                .map(line -> withWait(line, estate.rulesOf(line.query().tenant()), endS))
+                .map(line -> withWait(line, estate.rulesOf(line.query().tenant())))
                 .iterator();
         return Replay.run(catalog == null ? topology : Copying.lessFeeds(topology, catalog), lines, options, observer);
     }
@@ -138,9 +155,9 @@ public record ReportScenario(
         return firstCatalog == null ? line : Copying.withoutRulesOf(line, firstCatalog);
     }
 
-    private TraceLine withWait(TraceLine line, TenantLimit rules, double endS) {
+    private TraceLine withWait(TraceLine line, TenantLimit rules) {
         double ownS = rules.maxWaitS(line.query());
-        double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, Math.min(leastWaitS, endS - line.atS()));
+        double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, leastWaitS);
         return waitS == ownS ? line : line.withQuery(line.query().withMaxWaitS(Math.max(Query.NO_WAIT_S, waitS)));
     }
 

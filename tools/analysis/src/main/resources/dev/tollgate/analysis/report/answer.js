@@ -40,6 +40,10 @@ const [queriesRefused, valueRefused, workDone] = [
 
 const BILL_TERM = tracesPerMonth ? "a month" : "over the trace";
 
+/** Only a budget makes a month's refusals differ from the trace's. */
+const MONTH_DIFFERS = runs.some((run) => run.totals.overruns.length);
+const REFUSAL_TERM = MONTH_DIFFERS ? " in a month" : "";
+
 const CAUSES = {
   congested: "It fitted, but would have crowded out more than it is worth",
   no_capacity: "There was no room at that moment",
@@ -53,7 +57,10 @@ const CAUSES = {
   unreachable: "A site, link or cell that it needs did not answer in time",
 };
 
-const cores = (amount) => `${number(amount)} cores`;
+/** @type {(amount: number, one: string, many: string) => string} */
+const counted = (amount, one, many) => `${number(amount)} ${amount === 1 ? one : many}`;
+
+const cores = (amount) => counted(amount, "core", "cores");
 const gbps = (amount) => `${number(amount)} Gbit/s`;
 
 /** What each kind of obstacle is called, and how its amounts are written. @type {Object<string, [string, Format]>} */
@@ -64,6 +71,8 @@ const KINDS = {
   BANDWIDTH_QUOTA: ["quota of bandwidth of", gbps],
   DAILY_BUDGET: ["daily budget of", dollars],
   MONTHLY_BUDGET: ["monthly budget of", dollars],
+  BILL_CAP: ["max_query_usd of", dollars],
+  LEASE_CAP: ["max_lease_s of", (seconds) => `${number(seconds)} s`],
   GUARANTEES: ["guaranteed cores at", cores],
 };
 
@@ -74,7 +83,8 @@ const delays = ({ delayed, queries, mean_delay_s: meanS }) =>
   `${percent((100 * delayed) / queries)} of queries wait over 2 s, for ${number(meanS)} s on average.`;
 
 /** @type {(obstacle: {name: string, kind: string}) => string} */
-const placeName = ({ name, kind }) => `${KINDS[kind][0]} ${kind === "LINK" ? name.replace("<>", " – ") : name}`;
+const placeName = ({ name, kind }) =>
+  `${KINDS[kind][0]} ${kind === "LINK" ? name.replace("<>", " – ") : name === "*" ? "the unlisted tenants" : name}`;
 
 /** @type {(run: Run) => string} */
 function runTitle(run) {
@@ -88,14 +98,14 @@ function showAnswer() {
   const span = clock(periods, periods.span_s);
   document.title = `Tollgate replay: ${title}`;
   byId("about").textContent =
-    `Tollgate replay of ${title}: ${number(subject.summary.queries)} queries over ${span}, on ${sites} ${sites === 1 ? "site" : "sites"}`;
+    `Tollgate replay of ${title}: ${counted(subject.summary.queries, "query", "queries")}${periods.span_s ? ` over ${span}` : ""}, on ${counted(sites, "site", "sites")}`;
   const [now, then] = [today, subject].map((run) => run.totals);
   const saved = now.usd - then.usd;
   const money =
     Math.abs(saved) < 1e-6
       ? "at the same bill"
       : `for ${dollars(Math.abs(saved))} ${saved > 0 ? "less" : "more"} ${BILL_TERM}`;
-  const refusals = `${runTitle(subject)}, ${percent(queriesRefused(then))} of queries are refused`;
+  const refusals = `${runTitle(subject)}, ${percent(queriesRefused(then))} of queries are refused${REFUSAL_TERM}`;
   byId("headline").textContent =
     today === subject ? `${refusals}.` : `${refusals}, against ${percent(queriesRefused(now))} today, ${money}.`;
 
@@ -106,9 +116,9 @@ function showAnswer() {
         "div",
         { class: "card", style: `border-top-color:${run.color}` },
         html("h2", {}, runTitle(run)),
-        figure(percent(queriesRefused(run.totals)), "of queries refused"),
-        VALUES_MATTER ? figure(percent(valueRefused(run.totals)), "of the value refused") : "",
-        figure(percent(workDone(run.totals)), "of the work done"),
+        figure(percent(queriesRefused(run.totals)), `of queries refused${REFUSAL_TERM}`),
+        VALUES_MATTER ? figure(percent(valueRefused(run.totals)), `of the value refused${REFUSAL_TERM}`) : "",
+        figure(percent(workDone(run.totals)), `of the work done${REFUSAL_TERM}`),
         figure(dollars(run.totals.usd), `for transfers ${BILL_TERM}`),
       ),
     ),
@@ -144,7 +154,9 @@ function showReasons() {
   const { overruns } = subject.totals;
   byId("reasons").append(...overruns.slice(0, MOST_OVERRUNS).map((one) => html("p", {}, describeOverrun(one))));
   if (overruns.length > MOST_OVERRUNS) {
-    byId("reasons").append(html("p", {}, `${number(overruns.length - MOST_OVERRUNS)} more budgets run out too.`));
+    byId("reasons").append(
+      html("p", {}, `${counted(overruns.length - MOST_OVERRUNS, "more budget runs", "more budgets run")} out too.`),
+    );
   }
   if (!refused) {
     byId("reasons").append(html("p", {}, overruns.length ? "None is refused within the trace." : "None is refused."));
@@ -169,15 +181,18 @@ function showReasons() {
   );
 }
 
-/** @type {(trial: {summary: any, totals: Totals}) => string} */
-function effect({ summary, totals }) {
+/** @type {(trial: {summary: any, totals: Totals, after_end_percent: number}) => string} */
+function effect({ summary, totals, after_end_percent: afterEnd }) {
   const now = subject.totals;
   const shift = (figure) => `from ${percent(figure(now))} to ${percent(figure(totals))}`;
   const ofValue = VALUES_MATTER ? `, and ${shift(valueRefused)} of the value` : "";
   const more = totals.usd - now.usd;
   const money = Math.abs(more) < 1e-6 ? "the same" : `${dollars(Math.abs(more))} ${more > 0 ? "more" : "less"}`;
   return [
-    `Refusals go ${shift(queriesRefused)} of queries${ofValue}.`,
+    `Refusals go ${shift(queriesRefused)} of queries${ofValue}${REFUSAL_TERM}.`,
+    afterEnd
+      ? `Some got in only once the traffic had stopped. If it went on, ${percent(valueRefused(totals) + afterEnd)} of the value might be refused.`
+      : "",
     `Work done goes ${shift(workDone)}.`,
     `Transfers cost ${money} ${BILL_TERM}.`,
     summary.delayed ? delays(summary) : "",
@@ -246,7 +261,7 @@ function showTradeOff() {
   byId("settings").replaceChildren(
     table(
       "Settings of admission_usd",
-      ["admission_usd", "Value refused", "Work done", `Bill ${BILL_TERM}`],
+      ["admission_usd", `Value refused${REFUSAL_TERM}`, "Work done", `Bill ${BILL_TERM}`],
       [...tradeOff.map((one) => row(number(one.admission_usd), one.totals)), row("as set", subject.totals)],
     ),
   );

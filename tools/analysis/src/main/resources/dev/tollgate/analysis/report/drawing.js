@@ -50,7 +50,7 @@ const columnWidth = () => document.getElementById("sizes").clientWidth;
 const percent = (value) => `${value > 99.9 && value < 100 ? ">99.9" : number(value)}%`;
 
 /** @type {Format} */
-const dollars = (value) => `$${value >= 0.01 && value < 100 ? value.toFixed(2) : number(Number(value.toPrecision(3)))}`;
+const dollars = (value) => `$${value >= 0.01 && value < 100 ? value.toFixed(2) : number(value)}`;
 
 /** The unit that suits a span of time, with its seconds. @type {(spanS: number) => [string, number]} */
 const timeUnit = (spanS) =>
@@ -188,7 +188,7 @@ function scatter(title, curve, marks) {
   const at = (point) => [LEFT + (chartWidth() * point.x) / across.at(-1), TOP + HEIGHT * (1 - point.y / levels.at(-1))];
   const labelled = [];
   for (const point of all) {
-    const near = (other) => Math.abs(at(other)[0] - at(point)[0]) < 42 && Math.abs(at(other)[1] - at(point)[1]) < 14;
+    const near = (other) => Math.abs(at(other)[0] - at(point)[0]) < 60 && Math.abs(at(other)[1] - at(point)[1]) < 14;
     if (!labelled.some(near)) labelled.push(point);
   }
   return chart(
@@ -206,7 +206,11 @@ function scatter(title, curve, marks) {
       }),
     ),
     ...labelled.map((point) =>
-      svg("text", { x: at(point)[0], y: at(point)[1] - 8, "text-anchor": "middle" }, point.label),
+      svg(
+        "text",
+        { x: at(point)[0], y: at(point)[1] - 8, "text-anchor": at(point)[0] < LEFT + 24 ? "start" : "middle" },
+        point.label,
+      ),
     ),
   );
 }
@@ -239,7 +243,13 @@ function plot(title, periods, series, format) {
     return [clock(periods, period * periods.length_s), ...lines].join("\n");
   });
   const lines = [...series].reverse().map((one) => svg("path", { d: path(one.values), style: `stroke:${one.color}` }));
-  return chart(title, levels, format, timeTicks(periods), ...lines, area);
+  const isAlone = (values, period) =>
+    values[period] !== null && (values[period - 1] ?? values[period + 1] ?? null) === null;
+  const dots = [...series].reverse().map(({ values, color }) => {
+    const d = values.map((value, period) => (isAlone(values, period) ? `M${place(value, period)}h0` : "")).join("");
+    return svg("path", { d, class: "dots", style: `stroke:${color}` });
+  });
+  return chart(title, levels, format, timeTicks(periods), ...lines, ...dots, area);
 }
 
 /** @type {(value: number | null, format: Format) => string} */
@@ -249,7 +259,7 @@ const figureOrNone = (value, format) => (value === null ? "no figure" : format(v
 
 /** @type {(title: string, periods: Periods, rows: {name: string, values: (number | null)[]}[], scale: Scale) => Element} */
 function heatMap(title, periods, rows, scale) {
-  if (!most(rows.flatMap((row) => row.values))) return noChart(title, `${scale.format(0)} throughout.`);
+  if (scale.share(most(rows.flatMap((row) => row.values))) <= 0) return noChart(title, scale.blank);
   // Long names stand above their rows, so that none is cut off.
   const above = most(rows.map((row) => row.name.length)) > columnWidth() / 24;
   const step = above ? 30 : 15;

@@ -15,17 +15,17 @@ function showPolicies() {
     "Value refused",
     "Work admitted",
     "Largest 1% admitted",
-    `Bill ${BILL_TERM}`,
+    "Bill",
     "Median wait",
     "p99 wait",
   ];
-  const rows = runs.map(({ name, color, summary, totals }) => [
+  const rows = runs.map(({ name, color, summary, upkeep_usd_per_day: upkeep }) => [
     key(name, color),
     ...(VALUES_MATTER ? [percent(queriesRefused(summary))] : []),
     bar(percent(valueRefused(summary)), valueRefused(summary) / worst, color),
     percent(workDone(summary)),
     percent(summary.largest_admitted_percent),
-    dollars(totals.usd),
+    dollars(summary.usd + (upkeep * periods.span_s) / 86400),
     ...[summary.median_wait_s, summary.p99_wait_s].map((waitS) => `${waitS.toFixed(2)} s`),
     ...(gap > 1e-6 ? [`${Math.round((100 * (cheapest - summary.refused_percent)) / gap)}%`] : []),
   ]);
@@ -190,19 +190,26 @@ const FILL = {
   share: (fill) => fill,
   low: "0%",
   high: "100%",
+  blank: "0% throughout.",
   format: (fill) => percent(100 * fill),
 };
 
+/** A price is next to nothing if a whole site or link costs under a thousandth of the value that arrives. */
+const LEAST_PRICE = (1e-3 * (sum(subject.periods.map((one) => one.value)) || 1)) / (periods.count * periods.length_s);
+
 /** One to three powers of ten, which end just below the run's rarest peaks. @type {(run: Run) => Scale} */
 function priceScale(run) {
-  const prices = Float64Array.from(run.tracks.flatMap((track) => track.prices.filter((price) => price > 1e-9))).sort();
-  const top = prices[Math.floor(0.995 * prices.length)] ?? 1;
+  const prices = Float64Array.from(
+    run.tracks.flatMap((track) => track.prices.filter((price) => price > LEAST_PRICE)),
+  ).sort();
+  const top = Math.max(10 * LEAST_PRICE, prices[Math.floor(0.995 * prices.length)] ?? 0);
   const powers = Math.min(3, Math.max(1, Math.log10(top / (prices[0] ?? top))));
   return {
     color: (share) => shade(48 - 46 * share, 85, 64 * share ** 1.6),
     share: (price) => 1 + Math.log10(price / top) / powers,
     low: `≤ ${number(top / 10 ** powers)}`,
     high: `≥ ${number(top)}`,
+    blank: prices.length ? `At most ${number(top / 10 ** powers)} throughout.` : "Next to nothing throughout.",
     format: number,
   };
 }
@@ -228,6 +235,7 @@ function showMaps() {
         : [];
     }),
   );
+  if (!byId("maps").hasChildNodes()) byId("maps").append(html("p", {}, "No site or link has such a name."));
 }
 
 /** Charts are drawn at their real size and in the page's own colors, so that their text stays readable. */

@@ -150,6 +150,14 @@ class AdvisorTest {
         assertThat(cycleH(0, 336, hour -> hour % 168 == 2)).isEqualTo(336);
     }
 
+    @Test
+    void aRhythmThatIsNeitherDailyNorWeeklyGetsItsLastPause() {
+        assertThat(cycleH(0, 432, hour -> hour % 36 == 0)).isEqualTo(432);
+        assertThat(cycleH(0, 720, hour -> hour % 72 < 3)).isEqualTo(720);
+        assertThat(cycleH(0, 55, hour -> hour % 5 < 3)).isEqualTo(55);
+        assertThat(cycleH(5, 113, hour -> hour % 36 < 10)).isEqualTo(108);
+    }
+
     private static long cycleH(int fromH, int toH, IntPredicate isBusy) {
         Excerpt excerpt = new Excerpt(Estate.of(TRIANGLE));
         Query query = reads(index -> "hot").get(0).query();

@@ -42,17 +42,13 @@ class RemediesTest {
 
     @Test
     void theCureComesFirstThoughItsSmallerStepGainsLessThanAnyLink() {
-        Remedies remedies = new Remedies(
-                ReportScenario.of(STAR, ReplayOptions.of(Policies.named(Policies.DEFAULT))),
-                run(),
-                Bills.overTrace(ALL_REFUSED, 1, 0),
-                1,
-                null);
+        Remedies remedies = remedies();
         Map<String, Double> refusedPercent = Map.of(
                 "Enlarge the site hub from 1 to 4 servers", 40.0, "Enlarge the site hub from 1 to 10 servers", 0.0);
         Report.Change best = remedies.best(remedy -> new Report.Trial(
                         ALL_REFUSED,
-                        new Totals(0, 0, refusedPercent.getOrDefault(remedy.description(), 10.0), 0, List.of())))
+                        new Totals(0, 0, refusedPercent.getOrDefault(remedy.description(), 10.0), 0, List.of()),
+                        0))
                 .get(0);
         assertThat(best.description()).endsWith("hub from 1 to 10 servers");
         assertThat(best.smallerStep())
@@ -60,6 +56,26 @@ class RemediesTest {
                 .extracting(Report.Change::description)
                 .asString()
                 .endsWith("to 4 servers");
+    }
+
+    @Test
+    void ofTwoEqualGainsTheCheaperComesFirst() {
+        List<Report.Change> best = remedies()
+                .best(remedy -> new Report.Trial(
+                        ALL_REFUSED,
+                        new Totals(remedy.description().contains("and w") ? 1 : 2, 0, 0, 0, List.of()),
+                        0));
+
+        assertThat(best.get(0).description()).contains("between hub and w");
+    }
+
+    private static Remedies remedies() {
+        return new Remedies(
+                ReportScenario.of(STAR, ReplayOptions.of(Policies.named(Policies.DEFAULT))),
+                run(),
+                Bills.overTrace(ALL_REFUSED, 1, 0),
+                1,
+                null);
     }
 
     private static Recording.Run run() {
