@@ -1,6 +1,6 @@
 # W27. The web page gives false reasons, and loses the reader's place
 
-Status: open
+Status: fixed
 
 - A waiting query whose client has stopped asking is shown with "There is no room for it", beside an empty site.
 - In an incident's "who was refused", a tenant that was refused only earlier has none "in the last day". There is no total, and 1,142 refusals take 57 clicks.
@@ -8,8 +8,9 @@ Status: open
 
 **Found by** a tester that was a model.
 
-**Cause.** For the first, the page shows the query's last refusal, however old. The others were not traced.
+**Cause.** The list gave a query's last refusal, however old. The empty list's sentence ignored its span. The tenants were sorted at each redraw, which reuses the focused element for another row.
 
-**Right.** The page says that the client has stopped asking, names the span, counts by tenant, and keeps the reader's place. No fix was tried.
+**Fix.** A query that is passed over is listed as `not_asked`. An incident's list names its span, and has a total and a count for each tenant. The tenants keep their order while they have the focus,
+"Show all" hands the focus to the next row, and Find scrolls to its answer.
 
-**Expected failure.** `PausingCallersTest.aWaiterWhoseCallerHasGoneIsNotSaidToLackRoomBesideAnEmptySite` reproduces it in virtual time. It covers only the first.
+**Test.** `PausingCallersTest.aWaiterWhoseCallerHasGoneIsNotSaidToLackRoomBesideAnEmptySite`, and the three tests of `page.test.js` that use `madeUpDay`.

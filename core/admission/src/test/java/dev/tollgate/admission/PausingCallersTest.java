@@ -42,7 +42,6 @@ class PausingCallersTest {
     }
 
     @Test
-    @KnownBug("W27")
     void aWaiterWhoseCallerHasGoneIsNotSaidToLackRoomBesideAnEmptySite() {
         cell.submit(1, whole, 60);
         ask(2, new Request.Submit(whole.withId("gone"), 0));
@@ -52,7 +51,7 @@ class PausingCallersTest {
 
         Answer.Waiting listed = (Answer.Waiting) cell.results.get("asked").answer();
         Decision.Rejection shown = listed.queries().get(0).lastRefusal();
-        assertThat(shown == null ? "none" : shown.reason()).isNotEqualTo(Reasons.NO_CAPACITY);
+        assertThat(shown.reason()).isEqualTo(Reasons.NOT_ASKED);
     }
 
     private void ask(double atS, Request request) {

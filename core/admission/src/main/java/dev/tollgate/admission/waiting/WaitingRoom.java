@@ -318,7 +318,7 @@ public final class WaitingRoom {
                         attempt.query,
                         attempt.arrivedAt,
                         (double) (time.now() - attempt.arrivedAt) / Timeline.SECOND,
-                        attempt.lastSetback,
+                        attempt.whyItWaits(time.now()),
                         holds.heldFor(attempt)))
                 .toList();
     }
