@@ -72,7 +72,7 @@ final class Probes {
                 .collect(Collectors.joining("."));
         return run(
                         "SELECT 1 FROM " + quoted + " LIMIT 0",
-                        Map.of(Router.SESSION, SessionProperties.NO_DYNAMIC_FILTERING),
+                        Map.of(Router.SESSION, SessionProperties.NO_PUSHDOWNS),
                         PATIENCE)
                 .map(read -> read.error.contains(Handshake.DENIAL));
     }

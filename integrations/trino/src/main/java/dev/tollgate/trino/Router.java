@@ -390,7 +390,7 @@ final class Router {
         headers.put(TRACE_TOKEN, id);
         // Any statement may read a restricted table, through a view, a row filter or a column mask.
         if (post.residency.restrictedAt().contains(site)) {
-            headers.put(SESSION, post.session.withoutDynamicFiltering());
+            headers.put(SESSION, post.session.withoutPushdowns());
         }
         return Route.to(site, headers);
     }

@@ -3,11 +3,13 @@ package dev.tollgate.trino;
 import dev.tollgate.trino.plugin.Handshake;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A client's {@code X-Trino-Session} headers, joined by commas. Empty if it sent none. */
 record SessionProperties(String header) {
-    static final String NO_DYNAMIC_FILTERING = Handshake.DYNAMIC_FILTERING + "=false";
+    static final String NO_PUSHDOWNS = new SessionProperties("").withoutPushdowns();
 
     /** As in Trino, the last of a name counts. */
     @Nullable
@@ -23,10 +25,10 @@ record SessionProperties(String header) {
     }
 
     /** A client's own choice stands, and the cluster's rules deny the statement if that is not safe. */
-    String withoutDynamicFiltering() {
-        if (get(Handshake.DYNAMIC_FILTERING) != null) {
-            return header;
-        }
-        return header.isBlank() ? NO_DYNAMIC_FILTERING : header + "," + NO_DYNAMIC_FILTERING;
+    String withoutPushdowns() {
+        Stream<String> unset =
+                Handshake.PUSHDOWNS.stream().filter(name -> get(name) == null).map(name -> name + "=false");
+        return Stream.concat(header.isBlank() ? Stream.empty() : Stream.of(header), unset)
+                .collect(Collectors.joining(","));
     }
 }

@@ -71,7 +71,9 @@ class HttpCoordinatorTest {
     void onlyADenialByTollgatesRulesKeepsAStatementFromACluster(String error, boolean denied) throws IOException {
         assertThat(failingWith(error).deniesReading("c.s.t\"; --").join()).isEqualTo(denied);
         assertThat(posted)
-                .containsExactly("t enable_dynamic_filtering=false SELECT 1 FROM \"c\".\"s\".\"t\"\"; --\" LIMIT 0");
+                .containsExactly(
+                        "t enable_dynamic_filtering=false,predicate_pushdown_use_table_properties=false,optimize_metadata_queries=false"
+                                + " SELECT 1 FROM \"c\".\"s\".\"t\"\"; --\" LIMIT 0");
     }
 
     private Coordinator failingWith(String message) throws IOException {

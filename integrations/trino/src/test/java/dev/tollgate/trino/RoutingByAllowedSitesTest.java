@@ -109,7 +109,12 @@ class RoutingByAllowedSitesTest {
         Router.Route route = bench.post(request("Query", "", table), Map.of(Router.SESSION, given))
                 .join();
         assertThat(route.errors()).isEmpty();
-        assertThat(route.externalHeaders().get(Router.SESSION)).isEqualTo(sent);
+        assertThat(route.externalHeaders().get(Router.SESSION))
+                .isEqualTo(
+                        sent == null
+                                ? null
+                                : sent
+                                        + ",predicate_pushdown_use_table_properties=false,optimize_metadata_queries=false");
     }
 
     private void keepOnlyCardsToIad() {

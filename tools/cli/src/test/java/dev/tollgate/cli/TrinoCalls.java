@@ -44,7 +44,11 @@ record TrinoCalls(TrinoRig rig) {
     /** To its end, past the gateway, in the session that the router would give it. */
     Result runAt(String site, String sql, String... headers) throws IOException, InterruptedException {
         String[] all = Stream.concat(
-                        Stream.of("X-Trino-Source", SET_UP, "X-Trino-Session", "enable_dynamic_filtering=false"),
+                        Stream.of(
+                                "X-Trino-Source",
+                                SET_UP,
+                                "X-Trino-Session",
+                                "enable_dynamic_filtering=false,predicate_pushdown_use_table_properties=false,optimize_metadata_queries=false"),
                         Stream.of(headers))
                 .toArray(String[]::new);
         return finish(site, json(send("POST", rig.trino(site).resolve("/v1/statement"), sql, all)));

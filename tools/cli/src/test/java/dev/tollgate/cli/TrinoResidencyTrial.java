@@ -18,6 +18,7 @@ import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The generated rules on two real Trino servers, which share a metastore, its files and a database. The schema hr and the
@@ -367,6 +368,16 @@ class TrinoResidencyTrial {
             """)
     void aTableThatTrinoDoesNotCheckIsNotTouchedElsewhere(String sql) throws Exception {
         assertThat(trino.runAt("fra", sql).error()).contains("Tollgate's rules");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"predicate_pushdown_use_table_properties", "optimize_metadata_queries"})
+    void aRestrictedTablesPartitionsDoNotFilterAnOpenTablesScan(String property) throws Exception {
+        String join = "SELECT id FROM hive.open.t WHERE id IN (SELECT DISTINCT p FROM hive.hr.parted)";
+
+        assertThat(trino.run("EXPLAIN " + join).rows()).contains("hive:open:t").doesNotContain("integer '42'");
+        assertThat(trino.run(join, "X-Trino-Session", property + "=true").error())
+                .contains("pushdowns could send values of hive.hr.parted");
     }
 
     @Test

@@ -111,7 +111,7 @@ final class AccessChecks implements InvocationHandler {
 
     private final String site;
     private final RulesFile file;
-    private final DynamicFiltering dynamicFiltering = new DynamicFiltering();
+    private final Pushdowns pushdowns = new Pushdowns();
 
     /** Every check of a query is given its session's own ID object, so a guard lasts exactly as long as the session. */
     private final Map<QueryId, QueryGuard> guards = Collections.synchronizedMap(new WeakHashMap<>());
@@ -148,7 +148,7 @@ final class AccessChecks implements InvocationHandler {
         return switch (check) {
             case "canAccessCatalog" -> true;
             case "getRowFilters" -> List.of();
-            case "getEventListeners" -> List.of(dynamicFiltering);
+            case "getEventListeners" -> List.of(pushdowns);
             case "getColumnMask" -> Optional.empty();
             case "getColumnMasks" -> Map.of();
             // Trino's own message for false would not say why.
@@ -216,7 +216,7 @@ final class AccessChecks implements InvocationHandler {
     private QueryGuard guard(Object[] arguments) {
         return guards.computeIfAbsent(
                 ((SystemSecurityContext) arguments[0]).getQueryId(),
-                id -> new QueryGuard(site, file.current().rules(), dynamicFiltering.mayBeOn(id.toString())));
+                id -> new QueryGuard(site, file.current().rules(), pushdowns.mayBeOn(id.toString())));
     }
 
     private static String user(Object[] arguments) {

@@ -1,5 +1,7 @@
 package dev.tollgate.trino.plugin;
 
+import java.util.List;
+
 /**
  * How the router learns which rules a cluster enforces. An access control can say nothing but no, so the router sets a
  * session property, and the denial is the answer. Trino checks that before a query queues or needs a worker.
@@ -10,8 +12,12 @@ public final class Handshake {
     /** Each of the plugin's denials begins so. */
     public static final String DENIAL = "Tollgate's rules ";
 
-    /** The session property that must be false before a restricted table is read beside one that is kept elsewhere. */
-    public static final String DYNAMIC_FILTERING = "enable_dynamic_filtering";
+    /**
+     * The session properties that must be false before a restricted table is read beside one that is kept elsewhere. With
+     * the first, Trino filters one scan by the other's join keys. With the others, it does so by the other's partitions.
+     */
+    public static final List<String> PUSHDOWNS =
+            List.of("enable_dynamic_filtering", "predicate_pushdown_use_table_properties", "optimize_metadata_queries");
 
     private Handshake() {}
 

@@ -27,10 +27,10 @@ final class QueryGuard {
     private final Map<String, Rule> scanned = new HashMap<>();
 
     private final Set<String> filled = new HashSet<>();
-    private final boolean filtersDynamically;
+    private final boolean pushesValuesDown;
 
-    QueryGuard(String site, Rules rules, boolean filtersDynamically) {
-        this.filtersDynamically = filtersDynamically;
+    QueryGuard(String site, Rules rules, boolean pushesValuesDown) {
+        this.pushesValuesDown = pushesValuesDown;
         this.site = site;
         this.rules = rules;
     }
@@ -177,7 +177,7 @@ final class QueryGuard {
         if (filled.contains(name)) {
             checkFlowBetweenShards(name, rule);
         }
-        if (filtersDynamically) {
+        if (pushesValuesDown) {
             scanned.forEach((other, its) -> {
                 checkFilter(name, rule, other, its);
                 checkFilter(other, its, name, rule);
@@ -220,8 +220,9 @@ final class QueryGuard {
     /** The two may be one table, whose shards are joined with each other. */
     private static void checkFilter(String source, Rule from, String other, Rule to) {
         if (!from.mayFlowTo(to)) {
-            throw denial("deny a statement whose dynamic filters could send values of " + source + " to where " + other
-                    + " is stored. SET SESSION " + Handshake.DYNAMIC_FILTERING + " = false.");
+            throw denial("deny a statement whose dynamic filters or pushdowns could send values of " + source
+                    + " to where " + other + " is stored. Set these session properties to false: "
+                    + String.join(", ", Handshake.PUSHDOWNS) + ".");
         }
     }
 

@@ -63,6 +63,14 @@ class AccessChecksTest {
                     Set.of("pg.system.*", "hive.system.query", "mysql.system.query"),
                     Set.of("hive.*", "hive.s.external", "hive.placed.*", "mysql.*", "glue.s.checked")));
 
+    private static final Map<String, String> NO_PUSHDOWNS = Map.of(
+            "enable_dynamic_filtering",
+            "false",
+            "predicate_pushdown_use_table_properties",
+            "false",
+            "optimize_metadata_queries",
+            "false");
+
     private Path file;
 
     @BeforeEach
@@ -168,10 +176,10 @@ class AccessChecksTest {
             iad | ann   | createCatalog other.-.-                           | create a catalog
             """)
     void aQueryIsHeldToTheRules(String site, String user, String checks, String outcome) {
-        assertOutcome(site, user, Map.of("enable_dynamic_filtering", "false"), checks, outcome);
+        assertOutcome(site, user, NO_PUSHDOWNS, checks, outcome);
     }
 
-    /** The first column is the session's enable_dynamic_filtering, which Trino has on by default. */
+    /** The first column is the value of each pushdown's property in turn, which may be on by default. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
                   | select hive.hr.pay; select mysql.s.t             | values of hive.hr.pay to where mysql.s.t
@@ -184,12 +192,11 @@ class AccessChecksTest {
             true  | select hive.s.t; select mysql.s.t                |
             """)
     void dynamicFiltersTakeNoValueOutsideItsAllowedSites(String filtering, String checks, String outcome) {
-        assertOutcome(
-                "iad",
-                "ann",
-                filtering == null ? Map.of() : Map.of("enable_dynamic_filtering", filtering),
-                checks,
-                outcome);
+        for (String property : NO_PUSHDOWNS.keySet()) {
+            Map<String, String> session = new HashMap<>(NO_PUSHDOWNS);
+            session.compute(property, (name, off) -> filtering);
+            assertOutcome("iad", "ann", session, checks, outcome);
+        }
     }
 
     private void assertOutcome(String site, String user, Map<String, String> session, String checks, String outcome) {
