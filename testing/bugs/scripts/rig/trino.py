@@ -39,7 +39,10 @@ class Trino(Local):
         subprocess.run([EXAMPLE / "make-certificates", "localhost"], cwd=self.folder, check=True, capture_output=True)
         self.save("catalog.json", {"tables": tables})
         settings = re.sub(r"(?m)^(catalog|residency):.*", "", self.example("router.yaml"))
-        router = self.save("router.yaml", settings + "catalog: catalog.json\nresidency: {metastores: [[tpch]], own_storage: [tpch.*]}\n")
+        router = self.save(
+            "router.yaml",
+            settings + "catalog: catalog.json\nresidency: {metastores: [[tpch]], own_storage: [tpch.*]}\n",
+        )
         self.tollgate("trino-rules", "--config", router, "--out", self.folder / "rules")
         self.start_coordinator("fra", rules or {})
         self.start_coordinator("iad", rules or {})
