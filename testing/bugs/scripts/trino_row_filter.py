@@ -1,4 +1,6 @@
-"""KN36. An open table has a row filter that reads a restricted one. The router sends it to a cluster that denies it.
+"""KN36. An open table has, for one analyst, a row filter that reads a restricted one.
+
+The router sends the first try to a cluster that denies it.
 
 CONTROL=1 keeps the open table at the restricted one's site.
 """
@@ -14,12 +16,13 @@ FILTER = "regionkey IN (SELECT regionkey FROM tpch.sf1.region)"
 
 
 def case() -> Verdict:
-    rules = [{"table": "nation", "privileges": ["SELECT"], "filter": FILTER}, {"privileges": ["SELECT"]}]
+    rules = [{"user": "ann", "table": "nation", "privileges": ["SELECT"], "filter": FILTER}, {"privileges": ["SELECT"]}]
     with Trino() as trino:
         trino.open(TABLES, rules={"tables": rules})
         need(until(lambda: trino.run("TABLE tpch.sf1.region") == "ok", 60), "the restricted table to be read")
         answer = trino.run("TABLE tpch.tiny.nation")
-        return answer == "ok", answer
+        again = until(lambda: trino.run("TABLE tpch.tiny.nation") == "ok", 10)
+        return answer == "ok", f"The first try: {answer}. A later one ran: {bool(again)}"
 
 
 main(case)

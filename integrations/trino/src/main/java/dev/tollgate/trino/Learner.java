@@ -34,7 +34,7 @@ final class Learner {
 
     /** A query that failed or was cancelled says nothing of a whole run. Some connectors count no bytes. */
     synchronized void ended(String id, boolean finished, Actual actual, double seconds) {
-        Running run = running.remove(id.replaceFirst("@.*", ""));
+        Running run = running.remove(LeaseIds.withoutSite(id));
         if (run != null && finished && actual.coreS() != null) {
             double readGb = actual.gb() == null || actual.gb() == 0 ? run.gb() : actual.gb();
             sizes.learn(run.shape(), run.gb(), new Usage(actual.coreS(), seconds, readGb));

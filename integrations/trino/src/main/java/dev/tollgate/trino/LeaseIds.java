@@ -26,6 +26,10 @@ final class LeaseIds {
         return prefix + UUID.randomUUID().toString().substring(TAG_LENGTH) + "." + (long) leaseS;
     }
 
+    static String withoutSite(String id) {
+        return id.replaceFirst("@.*", "");
+    }
+
     boolean isOfThisRouter(String id) {
         return id.startsWith(prefix) && isOwn(id);
     }

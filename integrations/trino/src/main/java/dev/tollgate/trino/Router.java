@@ -99,6 +99,7 @@ final class Router {
     private final RouterLeases leases;
     private final LeaseIds ids;
     private final Learner learner;
+    private final Denials denials = new Denials();
     private final StartGate gate;
     private final Map<String, SiteWatch> watches;
     private final Predicate<String> switchedOn;
@@ -151,6 +152,9 @@ final class Router {
     void event(JsonNode event) {
         String id = event.path("context").path("traceToken").asText();
         String queryId = event.path("metadata").path("queryId").asText();
+        if (event.has("endTime")) {
+            denials.ended(id, event.at("/failureInfo/failureMessage").asText());
+        }
         if (id.startsWith(TICKET_PREFIX)) {
             gate.vouchFor(id);
         } else if (event.has("endTime")
@@ -296,6 +300,8 @@ final class Router {
                         maxWait)
                 .thenCompose(pass -> CompletableFuture.completedFuture(able)
                         .thenCompose(sites -> fitness().among(sites, post.statement, post.names, post.session, limit))
+                        .thenApply(
+                                fit -> denials.likelyAmong(fit, id, post.statement.user(), post.names, post.residency))
                         .thenCompose(fit -> admit(at.apply(fit), post, pass))
                         .thenCompose(this::cancelUnlessEnforced)
                         .thenApply(lease -> follow(lease, post, capacities, pass))

@@ -168,6 +168,20 @@ class RoutingByAllowedSitesTest {
                         .containsExactly(tables == null ? new String[0] : tables.split(" ")));
     }
 
+    @Test
+    void aStatementWhoseRowFilterWasDeniedGoesToAnAllowedClusterNextTime() {
+        ObjectNode event = Bench.MAPPER.createObjectNode().put("endTime", "now");
+        event.putObject("context").put("traceToken", bench.admit());
+        event.putObject("failureInfo")
+                .put("failureMessage", "Access Denied: Tollgate's rules keep hive.us.p to the sites [iad], and so on");
+        bench.router.event(event);
+
+        assertThat(bench.route(request("Query", "", "hive.sales.orders")).routingGroup())
+                .endsWith("iad");
+        assertThat(bench.route(request("Query", "", "hive.scratch.t")).routingGroup())
+                .endsWith("fra");
+    }
+
     private static String encoded(String sql) {
         return URLEncoder.encode(sql, StandardCharsets.UTF_8);
     }

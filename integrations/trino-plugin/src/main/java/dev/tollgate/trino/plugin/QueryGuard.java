@@ -187,9 +187,8 @@ final class QueryGuard {
 
     private synchronized void read(String name, Rule rule) {
         if (!rule.readAt().contains(site)) {
-            throw denial("keep " + name + " to the sites " + rule.readAt() + ", and this cluster is at " + site
-                    + ". If a view, row filter or column mask reads it, select through a view that has those"
-                    + " allowed_sites.");
+            throw denial(Handshake.keep(name) + rule.readAt() + ", and this cluster is at " + site
+                    + ". If a view, row filter or column mask reads it, run the statement again through the gateway.");
         }
         if (!rule.equals(Rule.OPEN)) {
             sources.put(name, rule);
