@@ -196,6 +196,13 @@ def test_orphans_are_reaped_and_the_callers_own_children_are_left_alone(run: Run
     assert lives(run.daemon())
 
 
+def test_a_daemon_that_the_callers_own_work_leaves_later_is_left_alone(run: Run) -> None:
+    helper = "until [ -e started ]; do sleep 0.1; done; (sleep 1000 & echo $! >pid.new); mv pid.new pid"
+    run.words[:0] = ["bash", "-c", f'({helper}) >/dev/null & exec "$@"', "caller"]
+    run.output("sh", "-c", "touch started; until [ -e pid ]; do sleep 0.1; done")
+    assert lives(run.daemon())
+
+
 def test_work_that_cannot_be_killed_keeps_its_room(run: Run) -> None:
     (run.folder / "deny.c").write_text("int kill(int pid, int signal) { return -1; }")
     subprocess.run(["gcc", "-shared", "-fPIC", "-o", "deny.so", "deny.c"], cwd=run.folder, check=True)
