@@ -153,7 +153,7 @@ final class AdviseCommand extends ClientCommand {
                                 total(advice, Advice.Effect::firstFillGb),
                                 total(advice, Advice.Effect::firstFillUsd))));
         boolean monthly = advice.bearsMonth();
-        double months = monthly ? 1 : advice.spanS() / (30 * 86_400);
+
         TextTable outcomes = new TextTable(
                 "",
                 "queries refused>",
@@ -161,8 +161,8 @@ final class AdviseCommand extends ClientCommand {
                 "work admitted>",
                 monthly ? "bill a month>" : "bill for " + Wording.duration(advice.spanS()) + ">",
                 "of it, upkeep>");
-        row(outcomes, "today", advice.today(), months);
-        row(outcomes, "predicted", advice.predicted(), months);
+        row(outcomes, "today", advice.today(), advice);
+        row(outcomes, "predicted", advice.predicted(), advice);
         lines.addAll(outcomes.lines());
         TextTable best = new TextTable("table", "site", "days>", "fed by", "share of gain>", "upkeep a month>");
         advice.copies().stream()
@@ -187,13 +187,14 @@ final class AdviseCommand extends ClientCommand {
         return lines;
     }
 
-    private static void row(TextTable table, String name, Advice.Outcome outcome, double months) {
+    private static void row(TextTable table, String name, Advice.Outcome outcome, Advice advice) {
+        double months = advice.bearsMonth() ? 1 : advice.spanS() / (30 * 86_400);
         table.row(
                 name,
                 number(outcome.refusedQueriesPercent()) + "%",
                 number(outcome.refusedPercent()) + "%",
                 number(outcome.workPercent()) + "%",
-                "$" + number(months * outcome.usdPerMonth()),
+                "$" + number(advice.bearsMonth() ? outcome.usdPerMonth() : outcome.usdOverTrace()),
                 "$" + number(months * outcome.upkeepUsdPerMonth()));
     }
 

@@ -1,8 +1,11 @@
 package dev.tollgate.cli;
 
+import static dev.tollgate.client.BlockingClient.await;
+
 import dev.tollgate.analysis.querylog.HistoryImport;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.formats.DraftFile;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,7 +43,8 @@ final class HistoryCommand extends ClientCommand {
         CellHistories cells = new CellHistories(client, range.leftOut, messages);
         Instant end = range.end(cells.now());
         Instant start = range.start(end.minus(Duration.ofDays(1)), end);
-        try (HistoryImport all = new HistoryImport(OutputFiles.scratchFor(trace), OutputFiles.sortBytes())) {
+        Estate estate = Estate.of(await(client.topology()).topology());
+        try (HistoryImport all = new HistoryImport(estate, OutputFiles.scratchFor(trace), OutputFiles.sortBytes())) {
             cells.forEachCell(cell -> {
                 cells.read(cell, cells.lastSeqBefore(cell, start), cells.lastSeqBefore(cell, end), all::add);
                 all.endHistory(end);

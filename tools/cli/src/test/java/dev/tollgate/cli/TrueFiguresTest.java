@@ -349,6 +349,32 @@ class TrueFiguresTest {
         assertThat(onTrace("what-if", "--servers=a=11")).isZero();
     }
 
+    @Test
+    void theResizesOfAQueryThatWaitsComeAsMuchLater() throws IOException {
+        write(
+                "",
+                5,
+                index -> line(
+                        index, 3 * index, (index < 2 ? "" : "\"replaces\": \"q" + (index - 1) + "\", ") + WHOLE_SITE));
+
+        assertThat(whatIf("--max-wait-s=600").at("/runs/0/summary/admitted").asInt())
+                .isEqualTo(5);
+    }
+
+    @Test
+    void adviceThatBearsNoMonthGivesTheTracesOwnBillAndRefusals() throws IOException {
+        write(
+                "{name: etl, max_monthly_usd: 25}",
+                20,
+                index -> line(index, index / 10 * DAY_S + index % 10 * 20, TRANSFER));
+
+        JsonNode today = advise(catalog("{name: t, sites: [a], gb: 10, days: 1, gb_per_day: 140}"))
+                .get("today");
+
+        assertThat(today.get("refused_percent").asDouble()).isZero();
+        assertThat(today.get("usd_over_trace").asDouble()).isEqualTo(20);
+    }
+
     private List<Integer> admittedBeforeAndAfter(Path catalog, Path edited, String... more) throws IOException {
         JsonNode runs = whatIf(
                         Stream.concat(Stream.of("--catalog=" + catalog, "--edited-catalog=" + edited), Stream.of(more))

@@ -30,6 +30,7 @@ final class Lane implements Watcher {
     private final Scheduler scheduler;
     private final Outages outages;
     private final Outcomes outcomes;
+    private final Successions successions;
     private final Map<String, Submitter> undecided = new HashMap<>();
     /** Admitted queries that a loss may yet stop. */
     private final Map<String, Submitter> exposed = new LinkedHashMap<>();
@@ -42,6 +43,7 @@ final class Lane implements Watcher {
         this.world = world;
         this.outcomes = outcomes;
         scheduler = world.scheduler();
+        successions = new Successions(scheduler);
         outages = new Outages(world, options);
         if (!outages.any()) {
             world.promiseCalm();
@@ -67,10 +69,12 @@ final class Lane implements Watcher {
 
     void expect(TraceLine line, int home, long time) {
         arriving++;
-        scheduler.at(time, () -> {
-            arriving--;
-            submit(line, home);
-        });
+        scheduler.at(
+                time,
+                () -> successions.inTurn(line.query(), () -> {
+                    arriving--;
+                    submit(line, home);
+                }));
     }
 
     void suffer(Loss loss) {
@@ -109,6 +113,7 @@ final class Lane implements Watcher {
             decided(reject.decision(), 0);
         } else if (event instanceof Event.Release release) {
             running--;
+            successions.released(release.id());
             exposed.remove(release.id());
             note(all -> all.released(release.id()));
             if (release.cause() == Lease.State.EXPIRED && !outages.any()) {
@@ -120,6 +125,7 @@ final class Lane implements Watcher {
     private void submit(TraceLine line, int home) {
         Submitter submitter = new Submitter(this, line, home);
         if (!submitter.alive()) {
+            successions.settled(line.query().id(), false);
             note(all -> all.tally().addFromLostSite());
             return;
         }
@@ -135,6 +141,7 @@ final class Lane implements Watcher {
 
     /** A query that gets no answer counts as refused, unless its client has died. */
     private void giveUp(TraceLine line) {
+        successions.settled(line.query().id(), false);
         Submitter submitter = undecided.remove(line.query().id());
         if (submitter != null && submitter.alive()) {
             submitter.giveUp();
@@ -151,6 +158,7 @@ final class Lane implements Watcher {
         }
         requireNonNull(submitter, "an ID was decided twice");
         submitter.noteDecided(decision);
+        successions.settled(decision.id(), decision instanceof Decision.Admission);
         note(all -> all.decided(submitter, decision, billedUsd));
         if (outages.any() && decision instanceof Decision.Admission) {
             exposed.put(decision.id(), submitter);

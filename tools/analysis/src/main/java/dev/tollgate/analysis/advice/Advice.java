@@ -64,12 +64,13 @@ public record Advice(
     /**
      * How a replay went. The bill is the queries' transfers and the copies' upkeep together.
      *
-     * @param refusedPercent by value
+     * @param refusedPercent by value. The shares are a month's if the trace bears one, and otherwise the trace's.
      */
     public record Outcome(
             double refusedPercent,
             double refusedQueriesPercent,
             double workPercent,
+            double usdOverTrace,
             double usdPerMonth,
             double upkeepUsdPerMonth) {}
 }

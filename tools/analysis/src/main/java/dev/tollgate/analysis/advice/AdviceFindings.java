@@ -126,9 +126,9 @@ record AdviceFindings(
         return new Advice(
                 entries,
                 dropped,
-                outcome(today),
-                outcome(predicted),
-                outcome(fitted),
+                outcome(today, today),
+                outcome(predicted, today),
+                outcome(fitted, today),
                 diskGbBySite(advised),
                 feeds,
                 trace.size(),
@@ -166,12 +166,15 @@ record AdviceFindings(
                 rounded(fillGb * Copying.usdPerGb(graph.estate, fillRoute)));
     }
 
-    private Advice.Outcome outcome(CopiesTrial trial) {
+    private Advice.Outcome outcome(CopiesTrial trial, CopiesTrial today) {
         Totals month = month(trial);
+        Totals own = Bills.overTrace(trial.summary, spanS, trial.upkeepUsdPerDay);
+        Totals shares = bearsMonth(today) ? month : own;
         return new Advice.Outcome(
-                rounded(month.refusedPercent()),
-                rounded(month.refusedQueriesPercent()),
-                rounded(month.workPercent()),
+                rounded(shares.refusedPercent()),
+                rounded(shares.refusedQueriesPercent()),
+                rounded(shares.workPercent()),
+                rounded(own.usd()),
                 rounded(month.usd() + MONTH_DAYS * trial.upkeepUsdPerDay),
                 rounded(MONTH_DAYS * trial.upkeepUsdPerDay));
     }

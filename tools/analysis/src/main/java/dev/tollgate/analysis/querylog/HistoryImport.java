@@ -2,6 +2,7 @@ package dev.tollgate.analysis.querylog;
 
 import dev.tollgate.analysis.querylog.SortedRows.Row;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
@@ -37,6 +38,7 @@ public final class HistoryImport implements Closeable {
 
     private static final Pattern NUMBERED_CELL = Pattern.compile("(@[^@:]+):(\\d+)$");
 
+    private final Estate estate;
     private final SortedRows rows;
     private final Map<String, Running> running = new LinkedHashMap<>();
 
@@ -45,8 +47,9 @@ public final class HistoryImport implements Closeable {
 
     private long queries;
 
-    /** Rows past {@code memoryBytes} go to the scratch folder. */
-    public HistoryImport(Path scratch, long memoryBytes) {
+    /** The estate is the cluster's as it is now. Rows past {@code memoryBytes} go to the scratch folder. */
+    public HistoryImport(Estate estate, Path scratch, long memoryBytes) {
+        this.estate = estate;
         rows = new SortedRows(Comparator.comparingLong(Row::atNanos).thenComparing(Row::id), scratch, memoryBytes);
     }
 
@@ -65,8 +68,9 @@ public final class HistoryImport implements Closeable {
                 && reject.query().replaces() == null
                 && !reject.decision().reason().equals(Reasons.CANCELLED)) {
             // A refusal that time might have cured came at the end of the query's wait.
-            Query refused =
-                    reject.decision().retryable() ? reject.query().withMaxWaitS(Query.NO_WAIT_S) : reject.query();
+            boolean hasWaited = reject.decision().retryable()
+                    && estate.rulesOf(reject.query().tenant()).longestWaitS(reject.query()) > 0;
+            Query refused = hasWaited ? reject.query().withMaxWaitS(Query.NO_WAIT_S) : reject.query();
             add(refused, reject.time(), refused.durationS());
         }
     }

@@ -3,17 +3,22 @@ package dev.tollgate.analysis.querylog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.TraceReader;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -62,7 +67,9 @@ class HistoryImportTest {
 
     @Test
     void aRefusedQueryHasUsedUpItsOwnWaitOrItsTenants() throws IOException {
-        assertThat(trace(reject(0, query("own", "t", 1).withMaxWaitS(20)), reject(1, query("tenants", "t", 1))))
+        assertThat(trace(
+                        reject(0, query("own", "t", 1).withMaxWaitS(20)),
+                        reject(1, query("tenants", "t", 1).withTenant("patient"))))
                 .extracting(line -> line.query().maxWaitS())
                 .containsExactly(0.001, 0.001);
     }
@@ -86,15 +93,40 @@ class HistoryImportTest {
                 .containsExactly("q=1@a", "q@a");
     }
 
+    @Test
+    void aRefusedQueryThatHadNoWaitMayStillBeGivenADefault() throws IOException {
+        assertThat(trace(reject(0, query("q", "t", 1))).get(0).query().maxWaitS())
+                .isZero();
+    }
+
+    @Test
+    @KnownBug("NEW2286")
+    void aRefusedQueryGetsTheRestOfALongerDefaultWait() throws IOException {
+        Query refused = trace(reject(0, query("q", "t", 1).withTenant("patient")))
+                .get(0)
+                .query();
+
+        assertThat(estate(60).rulesOf("patient").maxWaitS(refused)).isGreaterThanOrEqualTo(40);
+    }
+
     private List<TraceLine> trace(Event... events) throws IOException {
         Path file = folder.resolve("trace.jsonl");
-        try (HistoryImport history = new HistoryImport(folder, 1 << 20);
+        try (HistoryImport history = new HistoryImport(estate(20), folder, 1 << 20);
                 OutputStream out = Files.newOutputStream(file)) {
             List.of(events).forEach(history::add);
             history.endHistory(START.plusSeconds(100));
             history.writeTo(out);
         }
         return TraceReader.readAll(file);
+    }
+
+    private static Estate estate(int patientsWaitS) {
+        String topology = """
+                sites: [{name: a, region: r, servers: 1, cores_per_server: 1}]
+                links: []
+                tenants: [{name: patient, default_max_wait_s: %d}]
+                """.formatted(patientsWaitS);
+        return Estate.of(Documents.parse(topology.getBytes(StandardCharsets.UTF_8), Topology.class));
     }
 
     private static Query query(String id, String input, double cores) {

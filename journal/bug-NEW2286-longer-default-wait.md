@@ -1,0 +1,13 @@
+# NEW2286. `what-if` on a history understates the gain of a longer default wait
+
+Status: open
+
+A query was refused after its tenant's default wait of 20 s. `what-if --edited` raises that to 60 s, and the query gets none of the further 40 s.
+
+**Found by** the model that fixed [NEW2284](bug-NEW2284-history-opts-out-of-waits.md), by reading.
+
+**Cause.** A trace cannot say that part of a wait is used up, so `history` takes the whole wait away.
+
+**Cure, not tried.** A line says how long its query had waited, and the replay, the baselines and the bound take that off.
+
+**Expected failure.** `HistoryImportTest.aRefusedQueryGetsTheRestOfALongerDefaultWait`.
