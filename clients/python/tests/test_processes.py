@@ -20,7 +20,7 @@ import pytest
 from conftest import LONGEST_WAIT_S, until
 from virtual import held, usual
 
-from tollgate import Client, LeaseLost, Query, Unavailable, _exits
+from tollgate import Client, LeaseLost, Query, Reservation, Unavailable, _exits
 
 QUERY: Query = {"id": "q", "duration_s": 60, "lease_s": 600, "inputs": []}
 FORK = multiprocessing.get_context("fork")
@@ -217,6 +217,28 @@ def test_a_call_that_keeps_the_interpreters_lock_keeps_its_lease(node: Node) -> 
     assert {(op, token) for op, *_, token in node.asked} == {
         (op, "Bearer s3cret") for op in ("PUT", "renew", "complete")
     }
+
+
+def test_a_forked_child_sees_the_stand_ins_renewals_of_a_replacement(
+    node: Node, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Reservation, "_renew", lambda _: None)
+    replaced = FORK.Event()
+
+    def work() -> None:
+        replaced.wait()
+        until(lambda: not 0 < reservation.remaining_s < 1000)
+        reservation.check()
+
+    with Client(node.url, patience_s=LONGEST_WAIT_S).reserve(QUERY) as reservation:
+        child = FORK.Process(target=work)
+        child.start()
+        node.remaining_s = 20
+        reservation.replace({**QUERY, "id": "next", "lease_s": 20})
+        node.remaining_s = 6000
+        replaced.set()
+        child.join()
+    assert child.exitcode == 0
 
 
 def test_the_stand_in_ends_with_a_killed_holder(node: Node) -> None:

@@ -19,8 +19,10 @@ from .errors import NoStandIn
 LOG = logging.getLogger(__package__)
 PATIENCE_S = 10
 # Each is one aligned word with one writer, so that no reader sees half of a write.
-HOLDERS_UNTIL, HOLDER_LATE_AT, STAND_INS_UNTIL = range(3)
-TIMES_BYTES = 24
+HOLDERS_UNTIL, HOLDER_LATE_AT, HOLDERS_TURN, STAND_INS_UNTIL, STAND_INS_TURN = range(5)
+TIMES_BYTES = 40
+# Room for a longer ID and name. It takes no memory until it is written.
+SPARE_BYTES = 1 << 16
 # It forks, so that a program which waits for all its children does not wait for it.
 START = """
 import os, sys
@@ -36,7 +38,10 @@ _channel: socket.socket | None = None
 
 
 class Cover:
-    """The memory that a holder and its stand-in share about one lease: three times, and then the order as JSON."""
+    """The memory that a holder, its forked children and its stand-in share: five words, and then the order as JSON.
+
+    A replacement begins a new turn in the same memory, since a child that was forked earlier would see no other.
+    """
 
     def __init__(self, descriptor: int) -> None:
         self._memory = mmap.mmap(descriptor, 0)
@@ -44,12 +49,26 @@ class Cover:
 
     @property
     def order(self) -> Any:
-        return json.loads(self._memory[TIMES_BYTES:])
+        return json.loads(self._memory[TIMES_BYTES : self._memory.find(b"\0", TIMES_BYTES)])
+
+    def give(self, order: dict[str, Any]) -> None:
+        self._memory.seek(TIMES_BYTES)
+        self._memory.write(json.dumps(order).encode() + b"\0")
+        self.times[HOLDERS_TURN] += 1
+
+    def stand_in_has(self, until: float, turn: float) -> None:
+        """The turn is written last, and read first, so that an old query's promise never counts for a new one."""
+        self.times[STAND_INS_UNTIL] = max(self._stand_ins_until(turn), until)
+        self.times[STAND_INS_TURN] = turn
+
+    def _stand_ins_until(self, turn: float) -> float:
+        return self.times[STAND_INS_UNTIL] if self.times[STAND_INS_TURN] == turn else 0
 
     @property
     def until(self) -> float:
         """0 once the holder has let go."""
-        return self.times[HOLDERS_UNTIL] and max(self.times[HOLDERS_UNTIL], self.times[STAND_INS_UNTIL])
+        holders = self.times[HOLDERS_UNTIL]
+        return holders and max(holders, self._stand_ins_until(self.times[HOLDERS_TURN]))
 
     def holder_has(self, until: float) -> None:
         """The holder renews after a third of its promise, so at half it is late."""
@@ -70,9 +89,9 @@ def cover(order: dict[str, Any], until: float) -> Cover | None:
     """None if there can be no stand-in. The holder's own threads renew the lease either way."""
     try:
         with _nameless_file() as file:
-            file.write(bytes(TIMES_BYTES) + json.dumps(order).encode())
-            file.flush()
+            file.truncate(TIMES_BYTES + len(json.dumps(order)) + SPARE_BYTES)
             made = Cover(file.fileno())
+            made.give(order)
             made.holder_has(until)
             _send(file.fileno())
             return made

@@ -1,9 +1,10 @@
 """Until when a lease may be relied on, in memory that forked children share with the process that renews it."""
 
 import mmap
+from typing import Any
 
 from . import _clock
-from ._cover import Cover
+from ._cover import Cover, cover
 
 TOO_LATE = "The lease could not be renewed in time."
 LONGEST_REASON = 200
@@ -27,11 +28,12 @@ class Promise:
         if self._cover:
             self._cover.holder_has(time)
 
-    def cover_by(self, cover: Cover | None) -> None:
+    def call_stand_in(self, order: dict[str, Any]) -> None:
         """The stand-in's renewals count too. It lets go of the lease that it covered before."""
-        earlier, self._cover = self._cover, cover
-        if earlier:
-            earlier.holder_has(0.0)
+        if self._cover:
+            self._cover.give(order)
+        else:
+            self._cover = cover(order, self.until)
 
     @property
     def remaining_s(self) -> float:
@@ -44,4 +46,4 @@ class Promise:
     def end(self, why: str) -> None:
         self._memory[8:] = why.encode()[:LONGEST_REASON].ljust(LONGEST_REASON, b"\0")
         self.until = 0.0
-        self.cover_by(None)
+        self._cover = None

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from . import _clock
 from ._calls import Calls
-from ._cover import HOLDER_LATE_AT, STAND_INS_UNTIL, Cover
+from ._cover import HOLDER_LATE_AT, HOLDERS_TURN, Cover
 from ._credentials import Credentials
 from ._holders import LEAST_GAP_S
 from ._nodes import Nodes
@@ -36,11 +36,13 @@ def main(holder_pid: int) -> None:
 
 
 def _keep(cover: Cover, holder_pid: int) -> None:
-    due = 0.0
+    due, turn = 0.0, 0.0
     while (now := _clock.now()) < cover.until:
+        if turn != cover.times[HOLDERS_TURN]:
+            due, turn = 0.0, cover.times[HOLDERS_TURN]
         if now >= max(due, cover.times[HOLDER_LATE_AT]) and _runs(holder_pid):
             with suppress(TollgateError, OSError, ValueError):
-                due = _renew(cover)
+                due = _renew(cover, turn)
         _clock.sleep(LEAST_GAP_S)
     if cover.until:
         _clock.sleep(NOTICE_S)
@@ -48,7 +50,7 @@ def _keep(cover: Cover, holder_pid: int) -> None:
             print(f"tollgate: {cover.order['id']} has lost its lease, but its work runs on.", file=sys.stderr)
 
 
-def _renew(cover: Cover) -> float:
+def _renew(cover: Cover, turn: float) -> float:
     """Returns when the next renewal is due."""
     order = cover.order
     deadline = min(cover.until, _clock.now() + LONGEST_TRY_S)
@@ -57,7 +59,7 @@ def _renew(cover: Cover) -> float:
         return math.inf
     # A lost lease stays lost.
     if _clock.now() < cover.until:
-        cover.times[STAND_INS_UNTIL] = max(cover.times[STAND_INS_UNTIL], answer.promised_until)
+        cover.stand_in_has(answer.promised_until, turn)
     return answer.asked_at + answer.record.remaining_s / 3
 
 

@@ -5,7 +5,7 @@ import os
 import threading
 from collections.abc import Callable
 
-from . import _clock, _cover
+from . import _clock
 from ._holders import LEAST_GAP_S, Held, Holders
 from ._promise import TOO_LATE, Promise
 from .errors import LeaseLost, NotAdmitted, Refused, TollgateError
@@ -157,13 +157,12 @@ class Reservation:
         self._released = False
         if not self._over:
             self._promise.until = held.answer.promised_until
-            self._promise.cover_by(None)
 
     def _call_stand_in(self) -> None:
         with self._changed:
             if self._holders.stand_in and not self._over:
                 order = {"id": self.id, "holder": self._holder, "nodes": self._calls.nodes.settings}
-                self._promise.cover_by(_cover.cover(order, self._promise.until))
+                self._promise.call_stand_in(order)
 
     def _start(self, action: Callable[[], None]) -> None:
         threading.Thread(target=action, name=f"tollgate {self.id}", daemon=True).start()

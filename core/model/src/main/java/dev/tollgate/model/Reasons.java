@@ -12,8 +12,5 @@ public final class Reasons {
     public static final String NOT_HELD = "not_held";
     public static final String INTERNAL_ERROR = "internal_error";
 
-    /** Only a waiting query has this reason. */
-    public static final String NOT_ASKED = "not_asked";
-
     private Reasons() {}
 }
