@@ -205,8 +205,13 @@ final class Router {
         StartGate.Sender sender =
                 new StartGate.Sender(request.path("remoteAddr").asText(), statement.user());
         SessionProperties session = new SessionProperties(requireNonNullElse(headers.apply(SESSION), ""));
-        Post post = new Post(
-                statement, names, rules, sender, transaction, session, headersFor(statement.user(), headers), hungUp);
+        Map<String, String> sent = headersFor(statement.user(), headers);
+        if (statement.type().matches("(Set|Reset)Session") && session.get(RunLimit.PROPERTY) != null) {
+            // It runs under the cluster's limit, or a session whose own is too long could never lower it.
+            session = session.without(RunLimit.PROPERTY);
+            sent.put(SESSION, session.header());
+        }
+        Post post = new Post(statement, names, rules, sender, transaction, session, sent, hungUp);
         return fitness().enforcingAmong(allowed).thenCompose(able -> inheritOrEnter(post, able));
     }
 

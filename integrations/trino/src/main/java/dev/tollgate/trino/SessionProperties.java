@@ -24,6 +24,12 @@ record SessionProperties(String header) {
         return value;
     }
 
+    SessionProperties without(String name) {
+        return new SessionProperties(Stream.of(header.split(",", -1))
+                .filter(pair -> !pair.split("=", 2)[0].strip().equals(name))
+                .collect(Collectors.joining(",")));
+    }
+
     /** A client's own choice stands, and the cluster's rules deny the statement if that is not safe. */
     String withoutPushdowns() {
         Stream<String> unset =

@@ -70,4 +70,14 @@ class RunLimitTest {
         bench.pass(1);
         assertThat(bench.fra.killed).containsOnly("long");
     }
+
+    @ParameterizedTest
+    @CsvSource({"SetSession", "ResetSession"})
+    void aSessionWhoseLimitIsTooLongCanStillChangeIt(String type) {
+        Router.Route route = bench.post(request(type, ""), Map.of(Router.SESSION, "query_max_run_time=10h,a=b"))
+                .join();
+
+        assertThat(route.errors()).isEmpty();
+        assertThat(route.externalHeaders().get(Router.SESSION)).contains("a=b").doesNotContain("10h");
+    }
 }
