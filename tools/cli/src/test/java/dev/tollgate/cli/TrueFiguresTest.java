@@ -375,6 +375,18 @@ class TrueFiguresTest {
         assertThat(today.get("usd_over_trace").asDouble()).isEqualTo(20);
     }
 
+    @Test
+    void aResizedQueryCountsOnceInTheSizeThatASiteWanted() throws IOException {
+        write(
+                "",
+                4,
+                index -> line(
+                        index, index, (index % 3 == 0 ? "" : "\"replaces\": \"q" + (index - 1) + "\", ") + WHOLE_SITE));
+
+        assertThat(whatIf("--servers=b=11").at("/runs/1/obstacles/0/wanted").asDouble())
+                .isEqualTo(200);
+    }
+
     private List<Integer> admittedBeforeAndAfter(Path catalog, Path edited, String... more) throws IOException {
         JsonNode runs = whatIf(
                         Stream.concat(Stream.of("--catalog=" + catalog, "--edited-catalog=" + edited), Stream.of(more))

@@ -15,9 +15,9 @@ final class Fills {
         means = new double[estate.resourceCount()][periods.count()];
     }
 
-    void admitted(Placement placement, double fromS, double untilS) {
-        placement.reserved().millicores().forEach((site, amount) -> add(site, amount, fromS, untilS));
-        placement.reserved().kbps().forEach((link, amount) -> add(link, amount, fromS, untilS));
+    void add(Placement placement, int sign, double fromS, double untilS) {
+        placement.reserved().millicores().forEach((site, amount) -> add(site, sign * amount, fromS, untilS));
+        placement.reserved().kbps().forEach((link, amount) -> add(link, sign * amount, fromS, untilS));
     }
 
     /** By period, as shares of the capacity. */

@@ -26,16 +26,22 @@ final class Loads {
     }
 
     void admitted(TraceLine line, Placement placement, double billedUsd, double atS) {
-        Placement.Reserved needs = placement.reserved();
-        needs.millicores().forEach((site, amount) -> add(wanted, site, line, atS, amount));
-        needs.kbps().forEach((link, amount) -> add(wanted, link, line, atS, amount));
+        hold(new Holdings.Holding(line, placement, atS + line.runsS()), 1, atS);
         for (BillingPeriod period : BillingPeriod.values()) {
             String budget = period.budgetName(tenantOf(line));
             if (estate.resourceIndex(budget) != Estate.NONE) {
                 add(wanted, budget, line, atS, Math.round(billedUsd * 1e6));
             }
         }
-        forEachHeld(line, placement, (load, amount) -> load.add(atS, atS + line.runsS(), amount));
+    }
+
+    /** A sign of -1 takes back the rest of its time. */
+    void hold(Holdings.Holding holding, int sign, double atS) {
+        ObjLongConsumer<Load> add = (load, amount) -> load.add(atS, holding.untilS(), sign * amount);
+        Placement.Reserved needs = holding.placement().reserved();
+        needs.millicores().forEach((site, amount) -> add.accept(load(wanted, site), amount));
+        needs.kbps().forEach((link, amount) -> add.accept(load(wanted, link), amount));
+        forEachHeld(holding.line(), holding.placement(), add);
     }
 
     void refused(TraceLine line, String resource, long needed, double atS) {

@@ -68,6 +68,10 @@ final class Obstacles {
         }
     }
 
+    void endEarly(Holdings.Holding replaced, double atS) {
+        loads.hold(replaced, -1, atS);
+    }
+
     /** The commonest first. */
     List<Cause> causes() {
         return causes.values().stream()

@@ -97,6 +97,7 @@ public final class Recording implements ReplayObserver {
     private final Bills bills;
     private final ReplayObserver also;
     private final Fills fills;
+    private final Holdings holdings = new Holdings();
     private final double[][] priceSums;
     private final int[] samples;
     private double refusedValue;
@@ -126,6 +127,13 @@ public final class Recording implements ReplayObserver {
     @Override
     public void decided(TraceLine line, Decision decision, double billedUsd, double atS) {
         also.decided(line, decision, billedUsd, atS);
+        Holdings.Holding replaced = decision instanceof Decision.Admission admission
+                ? holdings.admit(line, admission.placement(), atS)
+                : null;
+        if (replaced != null) {
+            obstacles.endEarly(replaced, atS);
+            fills.add(replaced.placement(), -1, atS, replaced.untilS());
+        }
         obstacles.add(line, decision, billedUsd, atS);
         bills.add(line, decision, billedUsd);
         if (decision instanceof Decision.Admission admission) {
@@ -133,7 +141,7 @@ public final class Recording implements ReplayObserver {
                 admittedAfterEnd++;
                 valueAfterEnd += line.query().value();
             }
-            fills.admitted(admission.placement(), atS, atS + line.runsS());
+            fills.add(admission.placement(), 1, atS, atS + line.runsS());
             count(line, true, billedUsd);
         } else {
             count(line, false, 0);
@@ -201,7 +209,7 @@ public final class Recording implements ReplayObserver {
                 resource.kind() == Resource.Kind.LINK,
                 resource.capacity(),
                 Arrays.stream(fills.meansOf(index))
-                        .mapToObj(fill -> new BigDecimal(fill, PLOTTED_DIGITS))
+                        .mapToObj(fill -> new BigDecimal(Math.max(0, fill), PLOTTED_DIGITS))
                         .toList(),
                 means(priceSums[index]));
     }
