@@ -50,6 +50,9 @@ class HolderTest extends ClientRig {
 
     @Test
     void aReplacedReservationStillSendsItsFigures() {
+        first.script = (op, id) -> op.equals("complete")
+                ? FakeNode.record(200, id, new Lease(Lease.State.COMPLETED, 0))
+                : FakeNode.held(id, 30);
         Reservation old = client().blocking().reserve(query("a"));
         loop.await(old.replace(query("b")));
         loop.pass(100);

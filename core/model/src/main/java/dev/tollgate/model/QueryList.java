@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param missingCells those that did not answer, whose queries are not listed
  */
 public record QueryList(List<Row> queries, @Nullable String next, List<String> missingCells) {
+    /** The reason of a waiting query whose client has stopped asking. No rejection has it. */
+    public static final String NOT_ASKED = "not_asked";
+
     /** Which queries a list holds. */
     public enum State {
         @JsonProperty("running")
