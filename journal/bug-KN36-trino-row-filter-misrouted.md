@@ -8,6 +8,10 @@ An open table has a row filter or a mask that reads a restricted one. The router
 
 **Cause.** The router does not see filters and masks. See [the design](trino-residency.md).
 
-**Right.** It runs at an allowed cluster. No fix was built. A filter can depend on the analyst's own credentials, which the router lacks. Learning from a denial would still fail the first try, and using only sites that every table allows would end placement.
+**Fix, in part.** `Denials` learns the restricted table from Trino's event, so the same user's next statement on those tables goes to an allowed cluster. A filter that applies to the router's own user too is already seen by its probe.
 
-**Expected failure.** `testing/bugs/run --scripts KN36`. That script has not yet been seen to show it in its present form.
+**Test.** `RoutingByAllowedSitesTest.aStatementWhoseRowFilterWasDeniedGoesToAnAllowedClusterNextTime`.
+
+**Why the rest stays.** The first try is still denied. A filter can depend on the analyst's own credentials, which the router lacks, and using only sites that every table allows would end placement.
+
+**Expected failure.** `testing/bugs/run --scripts KN36`.
