@@ -7,7 +7,6 @@ import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryFilter;
 import dev.tollgate.model.QueryList;
-import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.LearnedPricing;
@@ -51,7 +50,7 @@ class PausingCallersTest {
 
         Answer.Waiting listed = (Answer.Waiting) cell.results.get("asked").answer();
         Decision.Rejection shown = listed.queries().get(0).lastRefusal();
-        assertThat(shown.reason()).isEqualTo(Reasons.NOT_ASKED);
+        assertThat(shown.reason()).isEqualTo(QueryList.NOT_ASKED);
     }
 
     private void ask(double atS, Request request) {
