@@ -194,8 +194,8 @@ const FILL = {
   format: (fill) => percent(100 * fill),
 };
 
-/** A price is next to nothing if a whole site or link costs under a thousandth of the value that arrives. */
-const LEAST_PRICE = (1e-3 * (sum(subject.periods.map((one) => one.value)) || 1)) / (periods.count * periods.length_s);
+/** A price is next to nothing if a whole site or link costs under a hundredth of the value that arrives. */
+const LEAST_PRICE = (0.01 * (sum(subject.periods.map((one) => one.value)) || 1)) / (periods.count * periods.length_s);
 
 /** One to three powers of ten, which end just below the run's rarest peaks. @type {(run: Run) => Scale} */
 function priceScale(run) {
