@@ -201,6 +201,10 @@ public final class Replica implements AutoCloseable {
         return consensus.history().find(id);
     }
 
+    public Event.@Nullable Admit admission(String id) {
+        return consensus.history().admission(id);
+    }
+
     public HeapShare heapShare() {
         return heapShare;
     }

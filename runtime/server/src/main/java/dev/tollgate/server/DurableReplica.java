@@ -42,7 +42,7 @@ public final class DurableReplica implements LocalReplica {
         usage = new UsageIndex(
                 Path.of(requireNonNull(config.dataDir()), "usage"),
                 replica::events,
-                replica::find,
+                replica::admission,
                 UsageIndex.BLOCK_SIZE);
         replica.onHistoryReplaced(usage::forget);
         usage.start(() -> replica.obstacle() == null);

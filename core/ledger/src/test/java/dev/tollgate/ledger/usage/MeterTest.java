@@ -19,6 +19,7 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import java.time.Instant;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,7 +82,7 @@ class MeterTest {
         HISTORY.subList(0, 2).forEach(history::append);
         history.append(new Event.Release(3, hour(2), "q1", Lease.State.COMPLETED, null));
         history.append(new Event.Report(4, hour(2), "q1", new Actual(900.0, 7200.0, Map.of("a>b", 7_500_000_000L))));
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), history);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> (Event.Admit) HISTORY.get(1));
         history.events().forEach(meter::add);
 
         Account.Key red = new Account.Key(Grouping.TENANT, "red", null);
@@ -123,6 +124,34 @@ class MeterTest {
         meter.add(new Event.Release(
                 3, hour(2), "q1", Lease.State.COMPLETED, new Actual(null, null, Map.of("cores:eng>data", 1L))));
         assertThat(meter.accounts().values()).isNotEmpty().allMatch(account -> account.measuredGb.count() == 0);
+    }
+
+    /** Each plans 8 GB in 60 s. The second comes at once, and the third when a quarter may have moved. */
+    @Test
+    void aReplacementOnAFreeLinkAddsOnlyWhatWasNotCountedAlready() {
+        Placement placement = new Placement(
+                List.of(new Placement.Part(0, 1, "b", List.of("a", "b"), List.of("b"))),
+                new Placement.Reserved(Map.of("b", 4000L), Map.of("a>b", 1L)),
+                0);
+        Map<String, Event.Admit> line = new LinkedHashMap<>();
+        for (int index = 0; index < 3; index++) {
+            String id = "q" + index;
+            Query query = query(id, "red").withReplaces(index == 0 ? null : "q" + (index - 1));
+            line.put(
+                    id,
+                    new Event.Admit(
+                            index + 2,
+                            hour(1).plusSeconds(index == 2 ? 15 : 0),
+                            id,
+                            query,
+                            new Decision.Admission(id, placement, 0, 1)));
+        }
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), line::get);
+        meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(topology(0))));
+        line.values().forEach(meter::add);
+
+        assertThat(meter.accounts().get(new Account.Key(Grouping.LINK, null, "a>b")).gb)
+                .isEqualTo(10);
     }
 
     private static double total(int from, int to, Grouping by, ToDoubleFunction<UsageRow> figure) {

@@ -146,6 +146,11 @@ public final class DiskHistory implements History, AutoCloseable {
                 : use(open -> Optional.ofNullable(open.peek(id))).orElse(null);
     }
 
+    /** It sees only those that {@link #events} has given, or could. */
+    public Event.@Nullable Admit admission(String id) {
+        return use(open -> Optional.ofNullable(open.admission(id))).orElse(null);
+    }
+
     /** Spares later look-ups of a new ID the search. It never waits for the disk, so an event loop may call it. */
     public void expect(String id) {
         if (!closing.readLock().tryLock()) {

@@ -184,12 +184,21 @@ final class EventTables implements AutoCloseable {
         if (found == null) {
             return null;
         }
-        Event event = Binary.decode(db.get(events, found, 0, Long.BYTES), Event.class);
+        Event event = decisionAt(found);
         if (event instanceof Event.Admit admit) {
             return new Decided(admit.query(), admit.decision(), endingIn(found));
         }
         Event.Reject reject = (Event.Reject) event;
         return new Decided(reject.query(), reject.decision(), null);
+    }
+
+    Event.@Nullable Admit admission(String id) throws RocksDBException {
+        byte[] found = indexed(id);
+        return found != null && decisionAt(found) instanceof Event.Admit admit ? admit : null;
+    }
+
+    private Event decisionAt(byte[] indexed) throws RocksDBException {
+        return Binary.decode(db.get(events, indexed, 0, Long.BYTES), Event.class);
     }
 
     /** By the index alone. */

@@ -1,7 +1,6 @@
 package dev.tollgate.server.usage;
 
 import dev.tollgate.formats.Binary;
-import dev.tollgate.ledger.Decisions;
 import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Event;
@@ -18,6 +17,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +32,9 @@ public final class UsageIndex implements AutoCloseable {
     public static final int BLOCK_SIZE = 25_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(UsageIndex.class);
+    /** Raise it when the meter counts differently, so that the stored blocks are made again. */
+    private static final int RULES_VERSION = 1;
+
     private static final int PAGE_EVENTS = 1000;
     private static final long IDLE_PAUSE_MS = 10_000;
 
@@ -45,7 +48,7 @@ public final class UsageIndex implements AutoCloseable {
 
     private final Path folder;
     private final Events history;
-    private final Decisions decisions;
+    private final Function<String, Event.@Nullable Admit> admissions;
     private final int blockSize;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Threads.named("usage"));
     private @Nullable AccountTable table;
@@ -55,10 +58,10 @@ public final class UsageIndex implements AutoCloseable {
     private final AtomicBoolean outdated = new AtomicBoolean();
     private volatile boolean closed;
 
-    public UsageIndex(Path folder, Events history, Decisions decisions, int blockSize) {
+    public UsageIndex(Path folder, Events history, Function<String, Event.@Nullable Admit> admissions, int blockSize) {
         this.folder = folder;
         this.history = history;
-        this.decisions = decisions;
+        this.admissions = admissions;
         this.blockSize = blockSize;
     }
 
@@ -120,7 +123,7 @@ public final class UsageIndex implements AutoCloseable {
                             ? null
                             : (Event.Amend) event(start.topologySeq()).get(0),
                     key -> accounts.account(AccountTable.name(key), start.seq()),
-                    decisions);
+                    admissions);
             if (!fill(meter, timeMs)) {
                 return Report.Totals.of(timeMs, accounts, start.seq(), meter.accounts());
             }
@@ -201,7 +204,7 @@ public final class UsageIndex implements AutoCloseable {
         List<Event> second = event(2);
         boolean foundedAhead = !second.isEmpty()
                 && event(1).get(0).time().isAfter(second.get(0).time());
-        return Arrays.hashCode(Binary.encode(event(seq))) + (foundedAhead ? 1 : 0);
+        return Arrays.hashCode(Binary.encode(event(seq))) + 2 * RULES_VERSION + (foundedAhead ? 1 : 0);
     }
 
     /** Events have whole milliseconds. */

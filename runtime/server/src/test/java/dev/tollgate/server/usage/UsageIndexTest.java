@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.usage.Account;
 import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Meter;
@@ -34,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -210,8 +210,10 @@ class UsageIndexTest {
     }
 
     private UsageIndex index() {
-        MemoryHistory decisions = new MemoryHistory();
-        history.forEach(decisions::append);
+        Map<String, Event.Admit> admissions = history.stream()
+                .filter(Event.Admit.class::isInstance)
+                .map(Event.Admit.class::cast)
+                .collect(Collectors.toMap(Event.Admit::id, admit -> admit));
         return new UsageIndex(
                 folder,
                 (after, limit) -> {
@@ -222,7 +224,7 @@ class UsageIndexTest {
                     eventsRead += page.size();
                     return page;
                 },
-                decisions,
+                admissions::get,
                 BLOCK);
     }
 
