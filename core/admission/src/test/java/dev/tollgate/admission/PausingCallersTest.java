@@ -10,7 +10,6 @@ import dev.tollgate.model.QueryList;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.LearnedPricing;
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
