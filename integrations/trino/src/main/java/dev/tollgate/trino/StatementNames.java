@@ -21,8 +21,10 @@ record StatementNames(SortedSet<String> tables, SortedSet<String> confining, Lis
             throw new RoutingRefusal(
                     "The gateway cannot see the tables behind EXPLAIN EXECUTE. Explain the query itself.");
         }
+        // The gateway misreads a new name of three parts, and the words give both names anyway.
+        boolean renames = statement.type().matches("Rename(Table|View)");
         SortedSet<String> tables = named(Stream.of(
-                        statement.tables().stream(),
+                        renames ? Stream.<String>empty() : statement.tables().stream(),
                         omitted.certain.stream(),
                         omitted.possible.stream().filter(catalog::covers))
                 .flatMap(names -> names));

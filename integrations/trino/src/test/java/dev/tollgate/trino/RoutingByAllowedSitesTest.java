@@ -30,6 +30,8 @@ class RoutingByAllowedSitesTest {
             Insert         | INSERT INTO us.p TABLE scratch.t                      | hive.scratch.t hive.us.p       | iad
             Update         | UPDATE us.r SET a = 1                                 |                                | iad
             RenameTable    | ALTER TABLE us.p RENAME TO q                          | hive.us.p hive.us.q            | iad
+            RenameTable    | ALTER TABLE us.p RENAME TO hive.us.q                  | hive.us.p hive.hive.us         | iad
+            RenameView     | ALTER VIEW us.p RENAME TO hive.us.q                   | hive.us.p hive.hive.us         | iad
             RenameSchema   | ALTER SCHEMA mixed RENAME TO us                       |                                | iad
             RenameSchema   | ALTER SCHEMA scratch RENAME TO web                    |                                | fra
             RenameView     | ALTER VIEW scratch.v RENAME TO w                      | hive.scratch.v hive.scratch.w  | does not say where hive.sales.w
