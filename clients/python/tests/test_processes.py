@@ -20,7 +20,7 @@ import pytest
 from conftest import LONGEST_WAIT_S, until
 from virtual import held, usual
 
-from tollgate import Client, LeaseLost, Query, Unavailable, _exits
+from tollgate import Client, LeaseLost, Query, Reservation, Unavailable, _exits
 
 QUERY: Query = {"id": "q", "duration_s": 60, "lease_s": 600, "inputs": []}
 FORK = multiprocessing.get_context("fork")
@@ -194,13 +194,20 @@ with tollgate.Client(sys.argv[1], token="s3cret", patience_s=300).reserve(json.l
 """
 
 
-NEW2060 = pytest.mark.xfail(reason="NEW2060: a frozen program has no stand-in")
+def test_a_program_that_can_have_no_stand_in_is_refused_before_it_submits(node: Node) -> None:
+    def frozen(program: str) -> subprocess.CompletedProcess[str]:
+        command = [sys.executable, "-c", program, node.url, json.dumps(QUERY), "frozen"]
+        return subprocess.run(command, input="x", capture_output=True, text=True, timeout=LONGEST_WAIT_S, check=False)
+
+    assert "NoStandIn" in frozen(BUSY).stderr
+    assert not node.asked
+    willing = frozen(BUSY.replace("patience_s=", "stand_in=False, patience_s="))
+    assert (willing.returncode, willing.stderr) == (0, "")
 
 
-@pytest.mark.parametrize("kind", ["plain", pytest.param("frozen", marks=NEW2060)])
-def test_a_call_that_keeps_the_interpreters_lock_keeps_its_lease(node: Node, kind: str) -> None:
+def test_a_call_that_keeps_the_interpreters_lock_keeps_its_lease(node: Node) -> None:
     node.remaining_s = 20
-    command = [sys.executable, "-c", BUSY, node.url, json.dumps({**QUERY, "lease_s": node.remaining_s}), kind]
+    command = [sys.executable, "-c", BUSY, node.url, json.dumps({**QUERY, "lease_s": node.remaining_s})]
     with subprocess.Popen(command, stdin=subprocess.PIPE) as holder:
         until(lambda: node.asked)
         first_promise_over = time.monotonic() + node.remaining_s
@@ -210,6 +217,28 @@ def test_a_call_that_keeps_the_interpreters_lock_keeps_its_lease(node: Node, kin
     assert {(op, token) for op, *_, token in node.asked} == {
         (op, "Bearer s3cret") for op in ("PUT", "renew", "complete")
     }
+
+
+def test_a_forked_child_sees_the_stand_ins_renewals_of_a_replacement(
+    node: Node, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setattr(Reservation, "_renew", lambda _: None)
+    replaced = FORK.Event()
+
+    def work() -> None:
+        replaced.wait()
+        until(lambda: not 0 < reservation.remaining_s < 1000)
+        reservation.check()
+
+    with Client(node.url, patience_s=LONGEST_WAIT_S).reserve(QUERY) as reservation:
+        child = FORK.Process(target=work)
+        child.start()
+        node.remaining_s = 20
+        reservation.replace({**QUERY, "id": "next", "lease_s": 20})
+        node.remaining_s = 6000
+        replaced.set()
+        child.join()
+    assert child.exitcode == 0
 
 
 def test_the_stand_in_ends_with_a_killed_holder(node: Node) -> None:

@@ -7,11 +7,9 @@ import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryFilter;
 import dev.tollgate.model.QueryList;
-import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.LearnedPricing;
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,7 +40,6 @@ class PausingCallersTest {
     }
 
     @Test
-    @KnownBug("W27")
     void aWaiterWhoseCallerHasGoneIsNotSaidToLackRoomBesideAnEmptySite() {
         cell.submit(1, whole, 60);
         ask(2, new Request.Submit(whole.withId("gone"), 0));
@@ -52,7 +49,7 @@ class PausingCallersTest {
 
         Answer.Waiting listed = (Answer.Waiting) cell.results.get("asked").answer();
         Decision.Rejection shown = listed.queries().get(0).lastRefusal();
-        assertThat(shown == null ? "none" : shown.reason()).isNotEqualTo(Reasons.NO_CAPACITY);
+        assertThat(shown.reason()).isEqualTo(QueryList.NOT_ASKED);
     }
 
     private void ask(double atS, Request request) {

@@ -99,6 +99,7 @@ final class Router {
     private final RouterLeases leases;
     private final LeaseIds ids;
     private final Learner learner;
+    private final Denials denials = new Denials();
     private final StartGate gate;
     private final Map<String, SiteWatch> watches;
     private final Predicate<String> switchedOn;
@@ -151,6 +152,9 @@ final class Router {
     void event(JsonNode event) {
         String id = event.path("context").path("traceToken").asText();
         String queryId = event.path("metadata").path("queryId").asText();
+        if (event.has("endTime")) {
+            denials.ended(id, event.at("/failureInfo/failureMessage").asText());
+        }
         if (id.startsWith(TICKET_PREFIX)) {
             gate.vouchFor(id);
         } else if (event.has("endTime")
@@ -201,8 +205,13 @@ final class Router {
         StartGate.Sender sender =
                 new StartGate.Sender(request.path("remoteAddr").asText(), statement.user());
         SessionProperties session = new SessionProperties(requireNonNullElse(headers.apply(SESSION), ""));
-        Post post = new Post(
-                statement, names, rules, sender, transaction, session, headersFor(statement.user(), headers), hungUp);
+        Map<String, String> sent = headersFor(statement.user(), headers);
+        if (statement.type().matches("(Set|Reset)Session") && session.get(RunLimit.PROPERTY) != null) {
+            // It runs under the cluster's limit, or a session whose own is too long could never lower it.
+            session = session.without(RunLimit.PROPERTY);
+            sent.put(SESSION, session.header());
+        }
+        Post post = new Post(statement, names, rules, sender, transaction, session, sent, hungUp);
         return fitness().enforcingAmong(allowed).thenCompose(able -> inheritOrEnter(post, able));
     }
 
@@ -296,6 +305,8 @@ final class Router {
                         maxWait)
                 .thenCompose(pass -> CompletableFuture.completedFuture(able)
                         .thenCompose(sites -> fitness().among(sites, post.statement, post.names, post.session, limit))
+                        .thenApply(
+                                fit -> denials.likelyAmong(fit, id, post.statement.user(), post.names, post.residency))
                         .thenCompose(fit -> admit(at.apply(fit), post, pass))
                         .thenCompose(this::cancelUnlessEnforced)
                         .thenApply(lease -> follow(lease, post, capacities, pass))
@@ -390,7 +401,7 @@ final class Router {
         headers.put(TRACE_TOKEN, id);
         // Any statement may read a restricted table, through a view, a row filter or a column mask.
         if (post.residency.restrictedAt().contains(site)) {
-            headers.put(SESSION, post.session.withoutDynamicFiltering());
+            headers.put(SESSION, post.session.withoutPushdowns());
         }
         return Route.to(site, headers);
     }

@@ -1,12 +1,13 @@
 package dev.tollgate.cli;
 
+import static dev.tollgate.client.BlockingClient.await;
+
 import dev.tollgate.analysis.querylog.HistoryImport;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.formats.DraftFile;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,7 +43,8 @@ final class HistoryCommand extends ClientCommand {
         CellHistories cells = new CellHistories(client, range.leftOut, messages);
         Instant end = range.end(cells.now());
         Instant start = range.start(end.minus(Duration.ofDays(1)), end);
-        try (HistoryImport all = new HistoryImport(OutputFiles.scratchFor(trace), OutputFiles.sortBytes())) {
+        Estate estate = Estate.of(await(client.topology()).topology());
+        try (HistoryImport all = new HistoryImport(estate, OutputFiles.scratchFor(trace), OutputFiles.sortBytes())) {
             cells.forEachCell(cell -> {
                 cells.read(cell, cells.lastSeqBefore(cell, start), cells.lastSeqBefore(cell, end), all::add);
                 all.endHistory(end);
@@ -50,8 +52,9 @@ final class HistoryCommand extends ClientCommand {
             if (all.queries() == 0) {
                 throw new InvalidInputException("--from", "No query was decided since " + start + ". Start earlier.");
             }
-            try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(trace))) {
-                all.writeTo(out);
+            try (DraftFile draft = new DraftFile(trace)) {
+                all.writeTo(draft.out());
+                draft.publish();
             }
             return all.queries();
         }

@@ -111,7 +111,7 @@ final class AccessChecks implements InvocationHandler {
 
     private final String site;
     private final RulesFile file;
-    private final DynamicFiltering dynamicFiltering = new DynamicFiltering();
+    private final Pushdowns pushdowns = new Pushdowns();
 
     /** Every check of a query is given its session's own ID object, so a guard lasts exactly as long as the session. */
     private final Map<QueryId, QueryGuard> guards = Collections.synchronizedMap(new WeakHashMap<>());
@@ -148,7 +148,7 @@ final class AccessChecks implements InvocationHandler {
         return switch (check) {
             case "canAccessCatalog" -> true;
             case "getRowFilters" -> List.of();
-            case "getEventListeners" -> List.of(dynamicFiltering);
+            case "getEventListeners" -> List.of(pushdowns);
             case "getColumnMask" -> Optional.empty();
             case "getColumnMasks" -> Map.of();
             // Trino's own message for false would not say why.
@@ -169,10 +169,13 @@ final class AccessChecks implements InvocationHandler {
         } else if (WRITES.contains(check)) {
             tablesAmong(arguments).forEach(guard(arguments)::write);
         } else if (WRITES_WITH_PROPERTIES.contains(check)) {
-            tablesAmong(arguments).forEach(guard(arguments)::writeRows);
             List<String> names = ((Map<?, ?>) arguments[2])
                     .keySet().stream().map(String.class::cast).toList();
-            guard(arguments).setProperties(user(arguments), names);
+            if (arguments[1] instanceof CatalogSchemaName schema) {
+                guard(arguments).setProperties(user(arguments), schema, names);
+            } else {
+                guard(arguments).setProperties(user(arguments), (CatalogSchemaTableName) arguments[1], names);
+            }
         } else if (!UNRELATED.contains(check)) {
             checkOther(check, arguments);
         }
@@ -213,7 +216,7 @@ final class AccessChecks implements InvocationHandler {
     private QueryGuard guard(Object[] arguments) {
         return guards.computeIfAbsent(
                 ((SystemSecurityContext) arguments[0]).getQueryId(),
-                id -> new QueryGuard(site, file.current().rules(), dynamicFiltering.mayBeOn(id.toString())));
+                id -> new QueryGuard(site, file.current().rules(), pushdowns.mayBeOn(id.toString())));
     }
 
     private static String user(Object[] arguments) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one replay did with a trace, summed up as it happens. A query counts in the period of its arrival. */
@@ -47,6 +48,7 @@ public final class Recording implements ReplayObserver {
      * @param largestUsd the largest bill of one query
      * @param chance by what share the refused value would vary, if each refusal were a matter of chance
      * @param admittedAfterEnd queries that waited until after the last arrival, when room came for nothing
+     * @param afterEndPercent their share of the value
      */
     public record Run(
             String name,
@@ -56,13 +58,35 @@ public final class Recording implements ReplayObserver {
             double largestUsd,
             double chance,
             long admittedAfterEnd,
+            double afterEndPercent,
             double shortestWaitS,
             List<Obstacles.Cause> causes,
             List<Obstacle> obstacles,
             List<Count> periods,
             Map<Integer, Count> sizes,
             List<Map.Entry<String, Count>> tenants,
-            List<Track> tracks) {}
+            List<Track> tracks) {
+        Run withMore(List<Obstacle> hidden) {
+            List<Obstacle> all =
+                    Stream.concat(obstacles.stream(), hidden.stream()).toList();
+            return new Run(
+                    name,
+                    summary,
+                    bills,
+                    upkeepUsdPerDay,
+                    largestUsd,
+                    chance,
+                    admittedAfterEnd,
+                    afterEndPercent,
+                    shortestWaitS,
+                    causes,
+                    all,
+                    periods,
+                    sizes,
+                    tenants,
+                    tracks);
+        }
+    }
 
     private final Estate estate;
     private final Periods periods;
@@ -73,11 +97,13 @@ public final class Recording implements ReplayObserver {
     private final Bills bills;
     private final ReplayObserver also;
     private final Fills fills;
+    private final Holdings holdings = new Holdings();
     private final double[][] priceSums;
     private final int[] samples;
     private double refusedValue;
     private double refusedValueSquares;
     private long admittedAfterEnd;
+    private double valueAfterEnd;
 
     /** {@code also} hears of each decision. */
     Recording(Estate estate, Periods periods, ReplayObserver also) {
@@ -101,11 +127,21 @@ public final class Recording implements ReplayObserver {
     @Override
     public void decided(TraceLine line, Decision decision, double billedUsd, double atS) {
         also.decided(line, decision, billedUsd, atS);
+        Holdings.Holding replaced = decision instanceof Decision.Admission admission
+                ? holdings.admit(line, admission.placement(), atS)
+                : null;
+        if (replaced != null) {
+            obstacles.endEarly(replaced, atS);
+            fills.add(replaced.placement(), -1, atS, replaced.untilS());
+        }
         obstacles.add(line, decision, billedUsd, atS);
         bills.add(line, decision, billedUsd);
         if (decision instanceof Decision.Admission admission) {
-            admittedAfterEnd += atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S ? 1 : 0;
-            fills.admitted(admission.placement(), atS, atS + line.runsS());
+            if (atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S) {
+                admittedAfterEnd++;
+                valueAfterEnd += line.query().value();
+            }
+            fills.add(admission.placement(), 1, atS, atS + line.runsS());
             count(line, true, billedUsd);
         } else {
             count(line, false, 0);
@@ -152,6 +188,11 @@ public final class Recording implements ReplayObserver {
                 bills.largestUsd(),
                 refusedValue == 0 ? 0 : Math.sqrt(refusedValueSquares) / refusedValue,
                 admittedAfterEnd,
+                valueAfterEnd == 0
+                        ? 0
+                        : 100
+                                * valueAfterEnd
+                                / Stream.of(byPeriod).mapToDouble(Count::value).sum(),
                 obstacles.shortestWaitS(),
                 obstacles.causes(),
                 obstacles.obstacles(),
@@ -168,7 +209,7 @@ public final class Recording implements ReplayObserver {
                 resource.kind() == Resource.Kind.LINK,
                 resource.capacity(),
                 Arrays.stream(fills.meansOf(index))
-                        .mapToObj(fill -> new BigDecimal(fill, PLOTTED_DIGITS))
+                        .mapToObj(fill -> new BigDecimal(Math.max(0, fill), PLOTTED_DIGITS))
                         .toList(),
                 means(priceSums[index]));
     }
