@@ -1,6 +1,6 @@
 # Many tenants with quotas are answered more slowly than tenants without
 
-Status: impossible
+Status: open
 
 What is left is a difference in speed that no documented promise rules out: the first use of a whole quota waits for a recall, and a refusal at a quota waits half a second for news.
 
@@ -28,3 +28,5 @@ On four cores of an overloaded machine, the first 1,000 took 4.2 s with limits a
 So at all cells but one, such a query must wait for a round trip that a tenant without a quota does not need. The one cell cannot be spared either: the others must hold their standing shares, or the tenant would stop everywhere when it is lost.
 
 Nor can the query be refused at once instead. Its tenant uses nothing, so `over_quota` would be false. For the same reason, a refusal at a quota must wait for news of releases.
+
+**Checked.** Another model accepted that for the recall. It does not show that the 429s under overload are needed, nor a wait of half a second for news, so those stay open. They have no expected failure.

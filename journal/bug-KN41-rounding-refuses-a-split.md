@@ -1,6 +1,6 @@
 # KN41. Rounding refuses a split transfer that needs exactly its quota
 
-Status: impossible
+Status: open
 
 A split transfer needs exactly its tenant's `max_cores` and `max_gbps`, and the two amounts have no common divisor of 100 or more. It gets `over_quota`.
 
@@ -17,3 +17,5 @@ Admitting it would need a part to be rounded down, or a quota to be exceeded, an
 **Test.** `SplitRoundingTest`: divisors of 2, 3, 10 and 50 are admitted, and were refused before. A divisor of 1 is refused. It was not run on real processes.
 
 **Cost.** A split transfer that needs all that is left of a bandwidth quota may get a dearer placement than before.
+
+**Checked.** Another model accepted that only for an input that is split between compute sites. Two routes to one site split no cores, so a divisor of 1 could fit there, and may still be refused. That case is untested, and stays open.

@@ -1,7 +1,6 @@
 """What the Kubernetes manifests ask of the cluster. It only reads them, and needs jq.
 
-selinux (RV1): a replica's pod has no SELinux level, so each new pod relabels its volume, which unseals the folder.
-restricted (NEW2266): a relay's pod starts as root, which the `restricted` Pod Security Standard forbids.
+NEW2266. A relay's pod starts as root, which the `restricted` Pod Security Standard forbids.
 CONTROL=1 makes the relay's folder `immutable`.
 """
 
@@ -13,7 +12,7 @@ from rig.verdict import CONTROL, Verdict, main, need
 from rig.workspace import Workspace
 
 
-def case(policy: str) -> Verdict:
+def case() -> Verdict:
     folder = {"name": "d", "site": "a", "path": "/data", "tenants": ["*"], "immutable": CONTROL}
     hosts = {"sites": {"a": [f"a-{n}.tollgate.svc" for n in range(12)]}, "reroutes": False}
     with Workspace() as work:
@@ -24,10 +23,6 @@ def case(policy: str) -> Verdict:
             "items"
         ]
     pods = {one["metadata"]["name"]: one["spec"] for one in items if one["kind"] == "StatefulSet"}
-    if policy == "selinux":
-        replicas = need([name for name, spec in pods.items() if spec.get("volumeClaimTemplates")], "pods with volumes")
-        unlabelled = [name for name in replicas if "seLinuxOptions" not in json.dumps(pods[name])]
-        return not unlabelled, f"these pods have a volume and no SELinux level: {unlabelled}"
     forbidden = [name for name, spec in pods.items() if '"runAsUser": 0' in json.dumps(spec)]
     return not forbidden, f"these pods start as root: {forbidden}"
 

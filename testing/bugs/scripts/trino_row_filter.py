@@ -1,4 +1,4 @@
-"""KN36. An open table has, for one analyst, a row filter that reads a restricted one.
+"""KN36. An open table has, for one analyst or for `all`, a row filter that reads a restricted one.
 
 The router sends the first try to a cluster that denies it.
 
@@ -15,8 +15,9 @@ TABLES = [
 FILTER = "regionkey IN (SELECT regionkey FROM tpch.sf1.region)"
 
 
-def case() -> Verdict:
-    rules = [{"user": "ann", "table": "nation", "privileges": ["SELECT"], "filter": FILTER}, {"privileges": ["SELECT"]}]
+def case(user: str) -> Verdict:
+    users = ".*" if user == "all" else user
+    rules = [{"user": users, "table": "nation", "privileges": ["SELECT"], "filter": FILTER}, {"privileges": ["SELECT"]}]
     with Trino() as trino:
         trino.open(TABLES, rules={"tables": rules})
         need(until(lambda: trino.run("TABLE tpch.sf1.region") == "ok", 60), "the restricted table to be read")

@@ -63,7 +63,7 @@ public final class Main {
     private static void run(String mode, Processes processes, Checks checks) throws Exception {
         switch (mode) {
             case "demo" -> new Demo(Trial.withoutSpare(processes, checks, GBPS, RTT_MS)).run(false);
-            case "corners" -> new Corners(new Trial(processes, checks, GBPS, RTT_MS)).run();
+            case "corners" -> new Corners(Trial.withoutSpare(processes, checks, GBPS, RTT_MS)).run();
             case "safety" -> new Safety(Trial.withoutSpare(processes, checks, GBPS, RTT_MS)).run();
             case "delta" -> new DeltaTables(new Trial(processes, checks, 100, 0)).run();
             case "faults" -> new Faults(Trial.withoutSpare(processes, checks, GBPS, RTT_MS)).run(false);

@@ -119,6 +119,37 @@ class CosignersTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"20, 600, 100", "5, 600, 100", "5, 30, 100", "20, 600, 10"})
+    void norToOneThatIsLostWellAfterTheSecondMove(int cores, int leaseS, int awayS) {
+        String old = regions.admit(regions.pinned(NA, "eu1", 10).withLeaseS(600));
+        regions.move(AP, List.of("eu1"), List.of(), null);
+        regions.move(EU, List.of("eu1"), List.of(), null);
+        regions.renew(old);
+        regions.stage.world.group(AP).stop();
+        regions.stage.runFor(awayS);
+
+        String next = regions.admit(
+                regions.pinned(NA, "eu1", cores).withLeaseS(leaseS).withReplaces(old));
+        assertThat(regions.keeps(next, 200)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {30, 600})
+    void norToSuchAnHeirAtAFullSite(int leaseS) {
+        String old = regions.admit(regions.pinned(NA, "eu1", 320).withLeaseS(600));
+        regions.move(AP, List.of("eu1"), List.of(), null);
+        regions.move(EU, List.of("eu1"), List.of(), null);
+        regions.renew(old);
+        regions.stage.world.group(AP).stop();
+        regions.stage.runFor(100);
+
+        QueryRecord next =
+                regions.submit(regions.pinned(NA, "eu1", 5).withLeaseS(leaseS).withReplaces(old));
+        assertThat(next.mayRun()).as("the lease no longer rests on that heir").isTrue();
+        assertThat(regions.keeps(next.id(), 200)).isTrue();
+    }
+
+    @ParameterizedTest
     @ValueSource(doubles = {0, 2, 8})
     void aShrinkJustAfterItsOwnerIsLostKeepsItsPromise(double afterS) {
         String old = regions.admit(regions.pinned(NA, "ap1", 10).withLeaseS(600));

@@ -68,9 +68,18 @@ class LateNewsTest {
     void aTenantsFirstQueryHasItsWholeQuotaAtAnyCellThoughItMayNotWait(int home) {
         Regions regions = new Regions(new TenantLimit("limited", 2.0, null, null));
         String site = regions.estate().site(4 * home).name();
+        regions.admit(regions.pinned(home, site, 2));
+        long start = regions.stage.scheduler.now();
+        regions.admit(regions.pinned(home, site, 2));
+        long between = regions.stage.scheduler.now();
+        regions.admit(regions.pinned(home, site, 2).withTenant("limited"));
 
-        assertThat(regions.fits(regions.pinned(home, site, 2).withTenant("limited")))
-                .isTrue();
+        double longestTripMs = ThreeContinents.TOPOLOGY.links().stream()
+                .mapToDouble(Link::rttMs)
+                .max()
+                .orElseThrow();
+        assertThat(regions.stage.scheduler.now() - between)
+                .isLessThanOrEqualTo(2 * (between - start) + Scheduler.micros(2 * longestTripMs / 1e3));
     }
 
     /** Of the site's 320 cores 200 are in use and 100 are guaranteed, so only one of the three may have 20. */
