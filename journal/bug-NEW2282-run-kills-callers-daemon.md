@@ -1,6 +1,6 @@
 # NEW2282. `run` kills a daemon of its caller's background work
 
-Status: fixed
+Status: open
 
 A script runs `sh backup.sh & exec tollgate run ...`. While the command runs, backup.sh starts a daemon and exits. `run` kills the backup, and exits with 0.
 
@@ -8,9 +8,9 @@ A script runs `sh backup.sh & exec tollgate run ...`. While the command runs, ba
 
 **Cause.** The fix of [HO8](bug-HO8-run-under-a-lock-limit.md) made `run` a subreaper, which it also is for the children that it inherits by `exec`. It took every later orphan for the command's.
 
-**Fix.** If `run` inherited any children, an orphan is the command's only if it has the mark or the command's `TOLLGATE_QUERY_ID`, or shows no environment.
+**What was tried.** If `run` had inherited children, it spared an orphan with the caller's environment. On a busy machine, it then missed a daemon of the command though the caller had no work, probably because it counted its own watchdog as inherited.
+Work past its lease is the worse fault, so that was undone.
 
-**Test.** `test_run.py`: `test_a_daemon_that_the_callers_own_work_leaves_later_is_left_alone`.
+**Cure, not tried.** Let a child of `run`, which inherits no children, be the subreaper.
 
-**Cost.** The kernel does not say whose an orphan was. So beside such work, a daemon of the caller's with an empty environment is still killed, and one of the command's that has lost both signs, but has other variables, is missed.
-Without `exec`, neither can happen.
+**Expected failure.** `test_run.py`: `test_a_daemon_that_the_callers_own_work_leaves_later_is_left_alone`.

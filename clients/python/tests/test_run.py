@@ -196,6 +196,7 @@ def test_orphans_are_reaped_and_the_callers_own_children_are_left_alone(run: Run
     assert lives(run.daemon())
 
 
+@pytest.mark.xfail(reason="NEW2282: run takes every later orphan for the command's")
 def test_a_daemon_that_the_callers_own_work_leaves_later_is_left_alone(run: Run) -> None:
     helper = "until [ -e started ]; do sleep 0.1; done; (sleep 1000 & echo $! >pid.new); mv pid.new pid"
     run.words[:0] = ["bash", "-c", f'({helper}) >/dev/null & exec "$@"', "caller"]

@@ -46,26 +46,7 @@ final class ProcessFamily {
     /** Call it before the command starts. What is under {@code run} by then is its caller's, such as a pipe's reader. */
     void includeOrphansOf(ProcessHandle run) {
         Set<ProcessHandle> earlier = run.descendants().collect(Collectors.toSet());
-        // One of them is the shell that will start the command.
-        boolean callerHasWork = earlier.stream()
-                        .filter(one -> Watchdog.markIn(read(one, "cmdline")).isEmpty())
-                        .count()
-                > 1;
-        orphans = () -> run.children()
-                .filter(child -> !earlier.contains(child) && run.isAlive())
-                .filter(child -> !(callerHasWork && hasEnvironmentOf(run, child)));
-    }
-
-    /** The caller's work can leave orphans too. One whose environment is cleared or hidden counts as the command's. */
-    private static boolean hasEnvironmentOf(ProcessHandle run, ProcessHandle orphan) {
-        String environment = read(orphan, "environ");
-        return !environment.isEmpty() && queryIdsIn(environment).equals(queryIdsIn(read(run, "environ")));
-    }
-
-    private static List<String> queryIdsIn(String environment) {
-        return Stream.of(environment.split("\0", -1))
-                .filter(variable -> variable.startsWith("TOLLGATE_QUERY_ID="))
-                .toList();
+        orphans = () -> run.children().filter(child -> !earlier.contains(child) && run.isAlive());
     }
 
     /** A finite hard limit is too low for a mark. */
