@@ -8,7 +8,7 @@ import json
 import subprocess
 
 from rig.api import mesh
-from rig.verdict import CONTROL, Verdict, main, need
+from rig.verdict import CONTROL, Verdict, main
 from rig.workspace import Workspace
 
 
