@@ -32,3 +32,6 @@ It has live deadlines, preemptible and rigid work, nested limits, archives in ob
 | f6c9fb63 | 19,601, 23,927, 25,557 | 475, 393, 365 |
 
 The runs differ more than the builds do. No fix was timed by itself.
+
+The later fixes, up to be1b31ac, were timed alternately with 0.4.0, by `bench peak --warm-up 10 --seconds 10` on 32 cores. They made 13,938, 17,086 and 18,986 decisions a second, against 21,240, 22,357 and 24,068.
+That is 24% less at the median. Their runs also waited 1.8 times as long for the host's processors, so a part may be noise. Which fix costs the rest is not known.
