@@ -3,6 +3,7 @@ package dev.tollgate.ledger;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.GuaranteeRaise;
@@ -116,7 +117,12 @@ final class Accounts {
         return capacityInForce.clone();
     }
 
-    LedgerView books(long clockMs, int liveLeases, int replacedLeases, LogProgress progress) {
+    LedgerView books(
+            long clockMs,
+            int liveLeases,
+            int replacedLeases,
+            LogProgress progress,
+            List<DateCorrection> dateCorrections) {
         return new LedgerView(
                 estate,
                 cell,
@@ -131,7 +137,8 @@ final class Accounts {
                 replacedLeases,
                 progress,
                 custody,
-                raises);
+                raises,
+                dateCorrections);
     }
 
     /** Without what the checkpoints of some release lacked, and a restore could only guess. */

@@ -40,8 +40,15 @@ public record Snapshot(
      * How far the log has been applied.
      *
      * @param eventsDigest of the events since {@link Capability#DIGESTED_HISTORY} began, or 0 before that
+     * @param eventDates null if it holds nothing
      */
-    public record LogSection(long epoch, long batchSeq, Tally tally, long eventsDigest, LogProgress progress) {
+    public record LogSection(
+            long epoch,
+            long batchSeq,
+            Tally tally,
+            long eventsDigest,
+            LogProgress progress,
+            @Nullable EventDates eventDates) {
         public LogSection {
             progress = requireNonNullElseGet(progress, () -> LogProgress.from(epoch, batchSeq));
         }
@@ -268,7 +275,7 @@ public record Snapshot(
                         custody.withheld(index) > 0 ? 0 : estate.resource(index).capacity())
                 .toArray();
         return new Snapshot(
-                new LogSection(-1, 0, Tally.NONE, 0, LogProgress.from(-1, 0)),
+                new LogSection(-1, 0, Tally.NONE, 0, LogProgress.from(-1, 0), null),
                 new TopologySection(
                         config,
                         cell,

@@ -5,6 +5,7 @@ import static dev.tollgate.ledger.TwoCells.NA;
 import static dev.tollgate.ledger.TwoCells.admit;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.TenantLimit;
 import java.util.List;
@@ -50,6 +51,21 @@ class ProvenDaysTest {
         assertThat(spentUsd()).isEqualTo(4);
         prove(16.1, 16.1);
         assertThat(spentUsd()).isZero();
+    }
+
+    @Test
+    void eventsThatBearOnlyTheFoundersDateAreCorrectedOnceOneIsProven() {
+        cells.dateMs = 40 * DAY_MS;
+        spend("early", 1);
+        long early = cells.ledger.books().lastSeq();
+
+        cells.dateMs = 10 * DAY_MS;
+        prove(10, 10);
+        spend("late", 1);
+        cells.dateMs = 5 * DAY_MS;
+        prove(5, 5);
+
+        assertThat(cells.ledger.books().dateCorrections()).endsWith(new DateCorrection(0, early, -30 * DAY_MS));
     }
 
     @Test

@@ -62,6 +62,9 @@ public enum Capability {
 
     /** A lease records what its line of replacements has been billed in all, for the relays. */
     BILLED_LINES(FeatureLevel.FOUR),
+    /** The ledger notes how far off its events' dates were while it could not know the date. */
+    CORRECTED_DATES(FeatureLevel.FOUR),
+
     /** The ledger keeps a digest of its events, so that replicas can tell that their histories differ. */
     DIGESTED_HISTORY(FeatureLevel.FOUR),
 

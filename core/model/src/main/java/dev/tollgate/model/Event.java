@@ -23,9 +23,9 @@ public sealed interface Event {
 
     Instant time();
 
-    /** A cell's first event has one machine's date, since its leader has yet to hear any other. No report may go by it. */
-    default boolean hasAgreedDate() {
-        return seq() > 1 || !(this instanceof Amend);
+    /** Reports go only by these events' dates. A new cell logs others by itself, before it has heard any date but one machine's. */
+    default boolean concernsAQuery() {
+        return this instanceof Admit || this instanceof Reject || this instanceof Release || this instanceof Report;
     }
 
     /**

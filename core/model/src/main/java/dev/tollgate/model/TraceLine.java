@@ -11,11 +11,13 @@ import org.jspecify.annotations.Nullable;
  * A query that arrives at {@code atS} and, if admitted, completes {@code runsS} later.
  *
  * @param time the date and time of its arrival, if that is known
+ * @param waitedS how much of its wait it has used up by {@code atS}
  */
 public record TraceLine(
         double atS,
         double runsS,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant time,
+        @Nullable Double waitedS,
         Query query) {
     /** An {@code atS} from this on is taken for a Unix time. */
     public static final double LEAST_UNIX_TIME_S = 1e8;
@@ -25,6 +27,9 @@ public record TraceLine(
     public TraceLine {
         Require.between("at_s", atS, 0, MAX_S);
         Require.between("runs_s", runsS, 0, MAX_S);
+        if (waitedS != null) {
+            Require.between("waited_s", waitedS, 0, MAX_S);
+        }
         if (time != null && Math.abs(time.getEpochSecond()) > MAX_S) {
             throw new InvalidInputException("time", "is " + time + ". Give a year from 1700 to 2200.");
         }
@@ -34,13 +39,22 @@ public record TraceLine(
         this(atS, runsS, null, query);
     }
 
+    public TraceLine(double atS, double runsS, @Nullable Instant time, Query query) {
+        this(atS, runsS, time, null, query);
+    }
+
     @JsonCreator
     static TraceLine checked(
-            @Nullable Double atS, @Nullable Double runsS, @Nullable String time, @Nullable Query query) {
+            @Nullable Double atS,
+            @Nullable Double runsS,
+            @Nullable String time,
+            @Nullable Double waitedS,
+            @Nullable Query query) {
         return new TraceLine(
                 Require.present("at_s", atS),
                 Require.present("runs_s", runsS),
                 time == null ? null : parse(time),
+                waitedS,
                 Require.present("query", query));
     }
 
@@ -59,6 +73,15 @@ public record TraceLine(
     }
 
     public TraceLine withQuery(Query other) {
-        return new TraceLine(atS, runsS, time, other);
+        return new TraceLine(atS, runsS, time, waitedS, other);
+    }
+
+    /** Its query then states what is left of its wait. Call it before the query is offered to anything. */
+    public TraceLine withWaitLeft(Estate estate) {
+        if (waitedS == null) {
+            return this;
+        }
+        double leftS = estate.rulesOf(query.tenant()).maxWaitS(query) - waitedS;
+        return new TraceLine(atS, runsS, time, query.withMaxWaitS(Math.max(Query.NO_WAIT_S, leftS)));
     }
 }

@@ -8,6 +8,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.HeapShare;
@@ -43,9 +44,10 @@ public final class DurableReplica implements LocalReplica {
                 Path.of(requireNonNull(config.dataDir()), "usage"),
                 replica::events,
                 replica::admission,
+                this::dateCorrections,
                 UsageIndex.BLOCK_SIZE);
         replica.onHistoryReplaced(usage::forget);
-        usage.start(() -> replica.obstacle() == null);
+        usage.start(() -> replica.obstacle() == null && replica.ledger() != null);
     }
 
     /** {@code configFolder} is where a founding ticket would be. */
@@ -84,6 +86,12 @@ public final class DurableReplica implements LocalReplica {
     @Override
     public List<Event> events(long after, int limit) {
         return replica.events(after, limit);
+    }
+
+    @Override
+    public List<DateCorrection> dateCorrections() {
+        LedgerView view = replica.ledger();
+        return view == null ? List.of() : view.dateCorrections();
     }
 
     @Override

@@ -5,6 +5,7 @@ import static dev.tollgate.client.BlockingClient.await;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.CapacityView.CellView;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.InvalidInputException;
 import java.time.Instant;
@@ -19,8 +20,11 @@ import org.jspecify.annotations.Nullable;
 record CellHistories(TollgateClient client, List<String> leftOut, Terminal messages) {
     private static final int PAGE = 5000;
 
+    /** A step of a search looks among so many events for one with a date to go by. */
+    private static final int GLANCE = 50;
+
     /** A leader of release 0.4.0 gives no date. */
-    record Dated(@Nullable Instant now) {}
+    record Dated(@Nullable Instant now, @Nullable List<DateCorrection> dateCorrections) {}
 
     void forEachCell(Consumer<CellView> read) {
         forEachCell(cell -> {}, read);
@@ -52,31 +56,48 @@ record CellHistories(TollgateClient client, List<String> leftOut, Terminal messa
     Instant now() {
         return await(client.capacity()).cells().stream()
                 .filter(cell -> cell.reachable() && !cell.fenced() && !leftOut.contains(cell.name()))
-                .map(cell -> await(client.request(
-                                "GET",
-                                "/v1/events?limit=1&after=" + cell.seq() + "&cell=" + cell.name(),
-                                null,
-                                Dated.class))
-                        .now())
+                .map(cell -> dated(cell).now())
                 .filter(Objects::nonNull)
                 .max(Comparator.naturalOrder())
                 .orElseGet(Instant::now);
     }
 
+    private Dated dated(CellView cell) {
+        return await(client.request(
+                "GET", "/v1/events?limit=1&after=" + cell.seq() + "&cell=" + cell.name(), null, Dated.class));
+    }
+
+    /** Gives the events from one time until another, with their dates corrected. */
+    void readBetween(CellView cell, Instant start, Instant end, Consumer<Event> each) {
+        List<DateCorrection> corrections =
+                Objects.requireNonNullElse(dated(cell).dateCorrections(), List.of());
+        read(
+                cell,
+                lastSeqBefore(cell, start, corrections),
+                lastSeqBefore(cell, end, corrections),
+                event -> each.accept(DateCorrection.apply(corrections, event)));
+    }
+
     /** The last event before that time, or 0. It is found by halving, so a clock that was set back blurs the edge. */
-    long lastSeqBefore(CellView cell, Instant time) {
+    private long lastSeqBefore(CellView cell, Instant time, List<DateCorrection> corrections) {
         long before = 0;
         for (long notBefore = cell.reachable() ? cell.seq() + 1 : Long.MAX_VALUE >> 16; notBefore - before > 1; ) {
             long middle = (before + notBefore) >>> 1;
-            List<Event> found = await(client.events(cell.name(), middle - 1, 1));
+            List<Event> found = await(client.events(cell.name(), middle - 1, GLANCE));
             if (!found.isEmpty()
-                    && (!found.get(0).hasAgreedDate() || found.get(0).time().isBefore(time))) {
+                    && DateCorrection.apply(corrections, datedAmong(found))
+                            .time()
+                            .isBefore(time)) {
                 before = middle;
             } else {
                 notBefore = middle;
             }
         }
         return before;
+    }
+
+    private static Event datedAmong(List<Event> events) {
+        return events.stream().filter(Event::concernsAQuery).findFirst().orElse(events.get(events.size() - 1));
     }
 
     /** Gives the events after one, up to and with another, or to the end. The next page is fetched meanwhile. */

@@ -46,7 +46,7 @@ final class HistoryCommand extends ClientCommand {
         Estate estate = Estate.of(await(client.topology()).topology());
         try (HistoryImport all = new HistoryImport(estate, OutputFiles.scratchFor(trace), OutputFiles.sortBytes())) {
             cells.forEachCell(cell -> {
-                cells.read(cell, cells.lastSeqBefore(cell, start), cells.lastSeqBefore(cell, end), all::add);
+                cells.readBetween(cell, start, end, all::add);
                 all.endHistory(end);
             });
             if (all.queries() == 0) {
@@ -55,6 +55,11 @@ final class HistoryCommand extends ClientCommand {
             try (DraftFile draft = new DraftFile(trace)) {
                 all.writeTo(draft.out());
                 draft.publish();
+            }
+            if (all.resizesLeftOut() > 0) {
+                messages.line(
+                        "Leaving out %,d refused resizes, which another resize followed, or whose query is not in the trace."
+                                .formatted(all.resizesLeftOut()));
             }
             return all.queries();
         }

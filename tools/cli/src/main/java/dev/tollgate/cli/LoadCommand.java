@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.model.Query;
 import dev.tollgate.analysis.advice.Copying;
 import dev.tollgate.analysis.querylog.CatalogFile;
 import dev.tollgate.analysis.querylog.Spelling;
@@ -107,7 +108,12 @@ final class LoadCommand extends ClientCommand {
         if (Double.isNaN(startS)) {
             startS = line.atS() < TraceLine.LEAST_UNIX_TIME_S ? 0 : line.atS();
         }
-        return new TraceLine(line.atS() - startS, line.runsS(), line.time(), line.query());
+        // The cluster is taken to give the wait that the query has used up.
+        Query query = line.waitedS() == null
+                ? line.query()
+                : line.query()
+                        .withMaxWaitS(Math.max(Query.NO_WAIT_S, line.query().maxWaitS() - line.waitedS()));
+        return new TraceLine(line.atS() - startS, line.runsS(), line.time(), query);
     }
 
     private int conclude(Object result, List<String> lines, boolean passed) throws IOException {

@@ -128,6 +128,31 @@ class MeterTest {
 
     /** Each plans 8 GB in 60 s. The second comes at once, and the third when a quarter may have moved. */
     @Test
+    void aCreditOnAPricedLinkTakesNothingFromAFreeOne() {
+        Topology mixed = new Topology(
+                List.of(new Site("a", "r", 1, 8), new Site("b", "r", 1, 8), new Site("c", "r", 1, 8)),
+                List.of(new Link("a", "b", 10, 0, 5), new Link("b", "c", 10, 1, 5)));
+        Placement placement = new Placement(
+                List.of(new Placement.Part(0, 1, "b", List.of("a", "b"), List.of("b", "c"))),
+                new Placement.Reserved(Map.of("b", 4000L), Map.of("a>b", 1L, "b>c", 1L)),
+                1);
+        Query small = Query.builder("small", 60, List.of(new Input("", List.of("a"), 100, 4, 1, true, null, null))).resultSite("c").build();
+        Query large = Query.builder("large", 60, List.of(new Input("", List.of("a"), 1000, 4, 1, true, null, null))).resultSite("c").build()
+                .withReplaces("small");
+        var first = new Event.Admit(2, hour(1), "small", small, new Decision.Admission("small", placement, 0, 1));
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> first);
+        meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(mixed)));
+        meter.add(first);
+        meter.add(new Event.Admit(
+                3, hour(1), "large", large, new Decision.Admission("large", placement, 0, 1), 1.0, null, null));
+
+        assertThat(meter.accounts().get(new Account.Key(Grouping.LINK, null, "a>b")).gb)
+                .isCloseTo(1000, within(1e-6));
+        assertThat(meter.accounts().get(new Account.Key(Grouping.LINK, null, "b>c")).gb)
+                .isEqualTo(1);
+    }
+
+    @Test
     void aReplacementOnAFreeLinkAddsOnlyWhatWasNotCountedAlready() {
         Placement placement = new Placement(
                 List.of(new Placement.Part(0, 1, "b", List.of("a", "b"), List.of("b"))),

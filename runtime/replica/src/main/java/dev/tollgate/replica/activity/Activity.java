@@ -144,7 +144,7 @@ public final class Activity implements History {
     private synchronized void count(Event event) {
         lastSeq = event.seq();
         long nowMs = event.time().toEpochMilli();
-        if (event.hasAgreedDate()) {
+        if (event.concernsAQuery()) {
             moveTo(nowMs);
         }
         if (event instanceof Event.Admit admit) {

@@ -5,6 +5,7 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;
@@ -41,6 +42,11 @@ public interface LocalReplica extends AutoCloseable {
 
     /** Large events end the page early, so only an empty one marks the end. */
     List<Event> events(long after, int limit);
+
+    /** They only grow in number. */
+    default List<DateCorrection> dateCorrections() {
+        return List.of();
+    }
 
     /** The sums of its history over that time, or null if they take longer than one request should. */
     default Usage.@Nullable Page usage(UsageRange range) {

@@ -5,6 +5,7 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Usage;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;
@@ -164,7 +165,10 @@ final class ReplicaHandler {
     }
 
     private byte[] page(Envelope.EventRange range, Instant now) {
-        Buffer page = Buffer.buffer("{\"now\":\"" + now + "\",\"events\":[");
+        List<DateCorrection> corrections = replica.dateCorrections();
+        Buffer page = Buffer.buffer("{\"now\":\"" + now + "\","
+                + (corrections.isEmpty() ? "" : "\"date_corrections\":" + Json.text(corrections) + ",")
+                + "\"events\":[");
         int count = 0;
         for (List<Event> events = replica.events(range.after(), range.limit());
                 !events.isEmpty();

@@ -3,6 +3,7 @@ package dev.tollgate.server.usage;
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.ledger.usage.Usage;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Errors;
@@ -12,12 +13,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +36,7 @@ public final class UsageIndex implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(UsageIndex.class);
     /** Raise it when the meter counts differently, so that the stored blocks are made again. */
-    private static final int RULES_VERSION = 1;
+    private static final int RULES_VERSION = 2;
 
     private static final int PAGE_EVENTS = 1000;
     private static final long IDLE_PAUSE_MS = 10_000;
@@ -49,19 +52,29 @@ public final class UsageIndex implements AutoCloseable {
     private final Path folder;
     private final Events history;
     private final Function<String, Event.@Nullable Admit> admissions;
+    private final Supplier<List<DateCorrection>> latestCorrections;
     private final int blockSize;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Threads.named("usage"));
     private @Nullable AccountTable table;
+
+    /** Those by which the open table was made. */
+    private List<DateCorrection> corrections = List.of();
     /** Kept until its last page is read, so that each page need not sum its edges again. */
     private @Nullable Report unfinished;
 
     private final AtomicBoolean outdated = new AtomicBoolean();
     private volatile boolean closed;
 
-    public UsageIndex(Path folder, Events history, Function<String, Event.@Nullable Admit> admissions, int blockSize) {
+    public UsageIndex(
+            Path folder,
+            Events history,
+            Function<String, Event.@Nullable Admit> admissions,
+            Supplier<List<DateCorrection>> latestCorrections,
+            int blockSize) {
         this.folder = folder;
         this.history = history;
         this.admissions = admissions;
+        this.latestCorrections = latestCorrections;
         this.blockSize = blockSize;
     }
 
@@ -123,7 +136,7 @@ public final class UsageIndex implements AutoCloseable {
                             ? null
                             : (Event.Amend) event(start.topologySeq()).get(0),
                     key -> accounts.account(AccountTable.name(key), start.seq()),
-                    admissions);
+                    this::admission);
             if (!fill(meter, timeMs)) {
                 return Report.Totals.of(timeMs, accounts, start.seq(), meter.accounts());
             }
@@ -133,14 +146,20 @@ public final class UsageIndex implements AutoCloseable {
         return null;
     }
 
+    private Event.@Nullable Admit admission(String id) {
+        Event.Admit logged = admissions.apply(id);
+        return logged == null ? null : (Event.Admit) DateCorrection.apply(corrections, logged);
+    }
+
     /** Gives the meter the events before that time. True if it stops because they make a whole block. */
     private boolean fill(Meter meter, long timeMs) {
         long lastSeq = meter.mark().seq() + blockSize;
         while (true) {
             long after = meter.mark().seq();
             List<Event> page = history.read(after, (int) Math.min(PAGE_EVENTS, lastSeq - after));
-            for (Event event : page) {
-                if (event.hasAgreedDate() && event.time().toEpochMilli() >= timeMs) {
+            for (Event logged : page) {
+                Event event = DateCorrection.apply(corrections, logged);
+                if (event.concernsAQuery() && event.time().toEpochMilli() >= timeMs) {
                     return false;
                 }
                 meter.add(event);
@@ -158,6 +177,11 @@ public final class UsageIndex implements AutoCloseable {
     private AccountTable table() {
         if (closed) {
             throw new IllegalStateException("The replica is stopping.");
+        }
+        List<DateCorrection> latest = latestCorrections.get();
+        if (!latest.equals(corrections)) {
+            corrections = latest;
+            closeTable();
         }
         if (outdated.getAndSet(false)) {
             return startAgain("the history was replaced");
@@ -199,12 +223,17 @@ public final class UsageIndex implements AutoCloseable {
         return history.read(seq - 1, 1);
     }
 
-    /** Release 0.4.0 went by the first event's date, so its blocks must not match if that was ahead. */
+    /** Of the history up to there, as it is dated and counted. */
     private int eventHash(long seq) {
-        List<Event> second = event(2);
-        boolean foundedAhead = !second.isEmpty()
-                && event(1).get(0).time().isAfter(second.get(0).time());
-        return Arrays.hashCode(Binary.encode(event(seq))) + 2 * RULES_VERSION + (foundedAhead ? 1 : 0);
+        long correctedMs = corrections.stream()
+                .filter(one -> one.afterSeq() < seq)
+                .mapToLong(DateCorrection::byMs)
+                .sum();
+        return Objects.hash(
+                RULES_VERSION,
+                Arrays.hashCode(Binary.encode(event(1))),
+                Arrays.hashCode(Binary.encode(event(seq))),
+                correctedMs);
     }
 
     /** Events have whole milliseconds. */

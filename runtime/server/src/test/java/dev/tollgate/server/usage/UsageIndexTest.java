@@ -11,6 +11,7 @@ import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Input;
@@ -41,6 +42,8 @@ import org.junit.jupiter.api.io.TempDir;
 class UsageIndexTest {
     private static final int BLOCK = 50;
     private static final Duration AMPLE = Duration.ofMinutes(1);
+
+    private List<DateCorrection> corrections = List.of();
 
     @TempDir
     Path folder;
@@ -130,6 +133,42 @@ class UsageIndexTest {
         assertThat(eventsRead)
                 .as("blocks that may have gone by that date are made again")
                 .isGreaterThan(1000);
+    }
+
+    @Test
+    void aCorrectionOfDatesReachesBlocksThatWereSummedBeforeIt() {
+        UsageRange early = range(100, 2000, 0, null);
+        List<Event> right = List.copyOf(history);
+        List<UsageRow> rightRows;
+        try (UsageIndex index = index()) {
+            rightRows = index.page(early, AMPLE).rows();
+        }
+        for (long errorMs : new long[] {-500_000_000, 500_000_000}) {
+            corrections = List.of();
+            history.replaceAll(event -> DateCorrection.apply(
+                    List.of(new DateCorrection(0, 1500, errorMs)), right.get((int) event.seq() - 1)));
+            try (UsageIndex index = index()) {
+                assertThat(index.page(range(0, 1_000_000, 0, null), AMPLE)).isNotNull();
+                assertThat(index.page(early, AMPLE).rows()).isNotEqualTo(rightRows);
+
+                corrections = List.of(new DateCorrection(0, 1500, -errorMs));
+
+                assertThat(index.page(early, AMPLE).rows()).isNotEmpty().isEqualTo(rightRows);
+            }
+        }
+    }
+
+    @Test
+    void theDateOfALoanChangesNoReport() {
+        int place = history.indexOf(history.stream()
+                .filter(Event.Reject.class::isInstance)
+                .findFirst()
+                .orElseThrow());
+        history.set(place, new Event.Loan(place + 1, at(400 * 86_400), "cores:t", "r", "s", 1, 0));
+
+        try (UsageIndex index = index()) {
+            assertThat(index.page(range(1000, 2000, 0, null), AMPLE).rows()).anyMatch(row -> row.admitted() > 0);
+        }
     }
 
     @Test
@@ -225,6 +264,7 @@ class UsageIndexTest {
                     return page;
                 },
                 admissions::get,
+                () -> corrections,
                 BLOCK);
     }
 

@@ -7,12 +7,12 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.World;
-import dev.tollgate.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -72,26 +72,43 @@ class LateDaysTest {
                 .hasFieldOrPropertyWithValue("reason", reason);
     }
 
-    @Test
-    @KnownBug("KN47")
-    void anEventAfterAnOutageAndACutHasItsOwnDay() {
+    @ParameterizedTest
+    @CsvSource({"36", "0 36", "36 0", "36 0 72", "0 0"})
+    void anEventAfterAnOutageAndACutIsReportedOnItsOwnDay(String outagesInHours) {
         Regions regions = new Regions();
         World world = regions.stage.world;
         ReplicaGroup cell = world.group(NA);
-        regions.cutOff(NA);
-        cell.leader().crash();
-        world.moveDateOn(Duration.ofHours(36));
-        for (int site = 0; site < 4; site++) {
-            world.setSiteDown(site, true);
-            world.setSiteDown(site, false);
-        }
-        cell.restore();
-        cell.elect(0, 0);
-        regions.stage.runFor(10);
+        List<Instant> times = new ArrayList<>();
         regions.admit(regions.pinned(NA, "na1", 1));
+        times.add(Instant.ofEpochMilli(world.wallMs()));
+        regions.cutOff(NA);
+        for (String hours : outagesInHours.split(" ", -1)) {
+            cell.leader().crash();
+            world.moveDateOn(Duration.ofHours(Integer.parseInt(hours)));
+            for (int site = 0; site < 4; site++) {
+                world.setSiteDown(site, true);
+                world.setSiteDown(site, false);
+            }
+            cell.restore();
+            cell.elect(0, 0);
+            regions.stage.runFor(10);
+            regions.admit(regions.pinned(NA, "na1", 1));
+            times.add(Instant.ofEpochMilli(world.wallMs()));
+        }
 
-        assertThat(regions.stage.admitted.get(0).event().time())
-                .isCloseTo(Instant.ofEpochMilli(world.wallMs()), within(1, ChronoUnit.HOURS));
+        world.network().heal();
+        regions.stage.runFor(30);
+        cell.leader().crash();
+        cell.restore();
+
+        for (int place = 0; place < times.size(); place++) {
+            assertThat(DateCorrection.apply(
+                                    cell.books().dateCorrections(),
+                                    regions.stage.admitted.get(place).event())
+                            .time())
+                    .as("admission %d", place)
+                    .isCloseTo(times.get(place), within(1, ChronoUnit.MINUTES));
+        }
     }
 
     private static Stage twoSitesWithASpentBudget() {

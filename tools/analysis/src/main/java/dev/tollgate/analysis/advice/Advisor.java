@@ -102,17 +102,27 @@ public final class Advisor {
         List<CopiesTrial> checks = check(chosen, byOtherParts, List.of());
         Catalog advised = with(chosen);
         List<Copy> spared = new SparedCopies(graph.estate, catalog, advised, diskGb, excerpt.missedTables())
-                .choose(rounds.get(0), more -> findings.isWorse(checks.get(0), trial(List.of(with(advised, more)))));
+                .choose(
+                        rounds.get(0),
+                        more -> findings.isWorse(checks.get(0), trial(List.of(SparedCopies.with(advised, more)))));
         List<CopiesTrial> last = spared.isEmpty() ? checks : check(chosen, byOtherParts, spared);
-        return findings.advice(chosen, spared, rounds.get(0), last.get(0), last.get(1));
+        return findings.advice(
+                chosen.stream()
+                        .filter(one -> !SparedCopies.displace(spared, one.copy()))
+                        .toList(),
+                spared,
+                rounds.get(0),
+                last.get(0),
+                last.get(1));
     }
 
     /** The fitted trial, and then the predicted one. */
     private List<CopiesTrial> check(List<Chosen> chosen, List<List<Chosen>> byOtherParts, List<Copy> spared) {
         return Stream.of(List.of(chosen), byOtherParts)
                 .parallel()
-                .map(parts -> trial(
-                        parts.stream().map(part -> with(with(part), spared)).toList()))
+                .map(parts -> trial(parts.stream()
+                        .map(part -> SparedCopies.with(with(part), spared))
+                        .toList()))
                 .toList();
     }
 
@@ -171,10 +181,5 @@ public final class Advisor {
     private Catalog with(List<Chosen> chosen) {
         return catalog.withCopies(Stream.concat(chosen.stream().map(Chosen::copy), Copying.unsized(catalog).stream())
                 .toList());
-    }
-
-    private Catalog with(Catalog advised, List<Copy> spared) {
-        Stream<Copy> more = spared.stream().filter(copy -> Copying.daysAt(advised, copy.table(), copy.site()) == 0);
-        return catalog.withCopies(Stream.concat(advised.copies().stream(), more).toList());
     }
 }

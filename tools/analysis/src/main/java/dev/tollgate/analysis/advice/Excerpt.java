@@ -3,6 +3,7 @@ package dev.tollgate.analysis.advice;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TraceLine;
@@ -42,6 +43,7 @@ public final class Excerpt {
     private final Arrivals arrivals = new Arrivals();
     private final TreeMap<Long, Slice> slices = new TreeMap<>();
     private final Reads reads = new Reads();
+    private final Spill spill = new Spill(SLICE_S);
     private final boolean keepsAll;
 
     /** The whole trace, while it has few enough queries to keep in memory. Empty after that. */
@@ -77,6 +79,7 @@ public final class Excerpt {
         double busyS = queries == 1 ? 0 : Math.min(line.atS(), busyUntilS + LONGEST_LULL_S) - lastS;
         arrivals.add(line.atS());
         reads.add(line.query());
+        spill.add(line, (long) ((line.atS() - firstS) / SLICE_S));
         if (queries * effortPerQuery <= MOST_EFFORT) {
             all.add(line);
         } else {
@@ -108,9 +111,19 @@ public final class Excerpt {
         return queries;
     }
 
-    /** This, unless its slices read other tables than the trace does. Then the whole trace, if memory allows. */
+    /**
+     * This, unless its slices read other tables than the trace does, or change which queries meet. Then the whole trace, if
+     * memory allows.
+     */
     Excerpt orWholeIfUnlike() {
-        if (!isSample() || all.isEmpty() || reads.areLike(sampledReads(), sampledShare())) {
+        boolean spills = slices.size() > 1 && isSample() && spill.matters();
+        if (spills && all.isEmpty()) {
+            throw new InvalidInputException(
+                    "trace",
+                    "is too long to replay whole, and its long queries cannot be cut to slices. Give a stretch of up to %,d queries."
+                            .formatted((long) (MOST_EFFORT / effortPerQuery)));
+        }
+        if (!isSample() || all.isEmpty() || (!spills && reads.areLike(sampledReads(), sampledShare()))) {
             return this;
         }
         Excerpt whole = new Excerpt(estate, true);
@@ -157,8 +170,12 @@ public final class Excerpt {
                         && line.query().replaces() != null
                         && !ids.contains(line.query().replaces());
                 ids.add(line.query().id());
-                lines.add(
-                        new TraceLine(atS, line.runsS(), orphaned ? line.query().withReplaces(null) : line.query()));
+                lines.add(new TraceLine(
+                        atS,
+                        line.runsS(),
+                        null,
+                        line.waitedS(),
+                        orphaned ? line.query().withReplaces(null) : line.query()));
                 idleFromS = Math.max(idleFromS, atS + longestStayS(line));
             }
         }

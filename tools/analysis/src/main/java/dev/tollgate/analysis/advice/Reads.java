@@ -19,7 +19,8 @@ final class Reads {
     private record Kind(
             String table,
             @Nullable List<String> computeSites,
-            @Nullable String resultSite) {}
+            @Nullable String resultSite,
+            @Nullable Integer days) {}
 
     private final Map<Kind, Double> gbByKind = new HashMap<>();
     private final Map<String, Double> gbByTable = new TreeMap<>();
@@ -29,7 +30,10 @@ final class Reads {
             String table = Catalog.normal(TableNames.of(query, input));
             gbByTable.merge(table, input.gb(), Double::sum);
             if (!table.isEmpty()) {
-                gbByKind.merge(new Kind(table, query.computeSites(), query.resultSite()), input.gb(), Double::sum);
+                gbByKind.merge(
+                        new Kind(table, query.computeSites(), query.resultSite(), input.days()),
+                        input.gb(),
+                        Double::sum);
             }
         }
     }

@@ -44,15 +44,27 @@ record SparedCopies(Estate estate, Catalog catalog, Catalog advised, double disk
         return withSources(spared);
     }
 
+    /** Or shortened. */
     private boolean isDropped(Copy copy) {
-        return Copying.daysAt(advised, copy.table(), copy.site()) == 0;
+        return Copying.daysAt(advised, copy.table(), copy.site()) < copy.days();
     }
 
     private boolean fit(List<Copy> more) {
-        List<Copy> all = Stream.concat(advised.copies().stream(), withSources(more).stream())
-                .toList();
-        return AdviceFindings.fits(catalog.withCopies(all), diskGb)
-                && Copying.feedsFit(estate, catalog.withCopies(all));
+        Catalog all = with(advised, withSources(more));
+        return AdviceFindings.fits(all, diskGb) && Copying.feedsFit(estate, all);
+    }
+
+    /** A spared copy takes the place of a chosen one. */
+    static Catalog with(Catalog advised, List<Copy> spared) {
+        return advised.withCopies(Stream.concat(
+                        advised.copies().stream().filter(copy -> !displace(spared, copy)), spared.stream())
+                .toList());
+    }
+
+    static boolean displace(List<Copy> spared, Copy chosen) {
+        return spared.stream()
+                .anyMatch(copy -> copy.site().equals(chosen.site())
+                        && Catalog.normal(copy.table()).equals(Catalog.normal(chosen.table())));
     }
 
     /** With the dropped copies that feed them, in the catalog's order. */

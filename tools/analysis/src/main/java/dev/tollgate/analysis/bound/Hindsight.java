@@ -62,8 +62,9 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
 
     public Bound bound(Estate estate, List<TraceLine> offers, Progress progress) {
         Replay.refuseDeadlines(offers, estate);
-        List<TraceLine> trace = untilReplaced(
-                offers.stream().map(line -> withTenantsWait(line, estate)).toList());
+        List<TraceLine> trace = untilReplaced(offers.stream()
+                .map(line -> withTenantsWait(line.withWaitLeft(estate), estate))
+                .toList());
         Bids maker = new Bids(estate, delayS);
         Bid[] bids = trace.stream().map(maker::of).toArray(Bid[]::new);
         long cellsPerSlot = (maker.routes().size() + 1L) * estate.siteCount() + 4L * estate.resourceCount();

@@ -1,9 +1,12 @@
 package dev.tollgate.analysis.querylog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.analysis.querylog.SortedRows.Row;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.replay.ReplaySummary;
@@ -20,36 +23,50 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns the cells' histories into one trace. A query arrives at its decision, and a refused one runs as planned. One that
  * was resized or moved has a line for each admission, since no one demand has both its bill and its cores.
  */
 public final class HistoryImport implements Closeable {
-    /** One admission of a query, and how long it ran. */
-    private record Stage(Event.Admit admit, double runsS) {}
+    /** One admission of a query, and how long it held its room. */
+    private record Stage(Query query, Event.Admit admit, double heldS) {}
 
-    private record Running(List<Stage> earlier, Event.Admit admit) {
-        List<Stage> endedAfter(double runsS) {
-            earlier.add(new Stage(admit, runsS));
-            return earlier;
+    /** A query and its replacements. */
+    private static final class Line {
+        final List<Stage> stages = new ArrayList<>(1);
+
+        /** The last that was refused since the last admission. */
+        Event.@Nullable Reject refusedResize;
+
+        Stage last() {
+            return stages.get(stages.size() - 1);
+        }
+
+        void endAfter(double heldS) {
+            stages.set(stages.size() - 1, new Stage(last().query, last().admit, heldS));
         }
     }
 
     private static final Pattern NUMBERED_CELL = Pattern.compile("(@[^@:]+):(\\d+)$");
 
     private final Estate estate;
+    private final ReplayLag lag;
     private final SortedRows rows;
-    private final Map<String, Running> running = new LinkedHashMap<>();
+    private final Map<String, Line> running = new LinkedHashMap<>();
 
-    /** The stages of the query that was released last, which the next admission may replace. */
-    private List<Stage> released = List.of();
+    /** The one that was released last, which the next admission may replace. */
+    private @Nullable Line released;
 
     private long queries;
+    private long resizesLeftOut;
 
     /** The estate is the cluster's as it is now. Rows past {@code memoryBytes} go to the scratch folder. */
     public HistoryImport(Estate estate, Path scratch, long memoryBytes) {
         this.estate = estate;
+        lag = new ReplayLag(estate);
         rows = new SortedRows(Comparator.comparingLong(Row::atNanos).thenComparing(Row::id), scratch, memoryBytes);
     }
 
@@ -59,31 +76,31 @@ public final class HistoryImport implements Closeable {
             admitted(admit);
         } else if (event instanceof Event.Release release) {
             addReleased();
-            Running ended = running.remove(release.id());
-            if (ended != null) {
-                released = ended.endedAfter(secondsBetween(ended.admit().time(), release.time()));
+            released = running.remove(release.id());
+            if (released != null) {
+                released.endAfter(secondsBetween(released.last().admit.time(), release.time()));
             }
         } else if (event instanceof Event.Reject reject
                 && reject.query() != null
-                && reject.query().replaces() == null
                 && !reject.decision().reason().equals(Reasons.CANCELLED)) {
-            // A refusal that time might have cured came at the end of the query's wait.
-            boolean hasWaited = reject.decision().retryable()
-                    && estate.rulesOf(reject.query().tenant()).longestWaitS(reject.query()) > 0;
-            Query refused = hasWaited ? reject.query().withMaxWaitS(Query.NO_WAIT_S) : reject.query();
-            add(refused, reject.time(), refused.durationS());
+            refused(reject, reject.query());
         }
     }
 
     /** What still runs at the end runs at least as long as planned. */
     public void endHistory(Instant end) {
         addReleased();
-        for (Running one : running.values()) {
-            Event.Admit admit = one.admit();
-            released = one.endedAfter(Math.max(admit.query().durationS(), secondsBetween(admit.time(), end)));
-            addReleased();
+        for (Line line : running.values()) {
+            Event.Admit admit = line.last().admit;
+            line.endAfter(Math.max(admit.query().durationS(), secondsBetween(admit.time(), end)));
+            addLine(line);
         }
         running.clear();
+    }
+
+    /** Refused ones that another resize followed, or whose query is not in the trace. A replay could not follow those. */
+    public long resizesLeftOut() {
+        return resizesLeftOut;
     }
 
     public long queries() {
@@ -99,40 +116,118 @@ public final class HistoryImport implements Closeable {
         rows.close();
     }
 
-    /** The replacement of a query from before the stretch is left out, as that query is. */
     private void admitted(Event.Admit admit) {
-        String replaces = admit.query().replaces();
-        if (replaces == null) {
-            running.put(admit.id(), new Running(new ArrayList<>(1), admit));
-        } else if (!released.isEmpty()
-                && released.get(released.size() - 1).admit().id().equals(replaces)) {
-            running.put(admit.id(), new Running(released, admit));
-            released = List.of();
+        Line line = released;
+        Query query = admit.query();
+        if (line != null && line.last().admit.id().equals(query.replaces())) {
+            released = null;
+        } else {
+            line = new Line();
+            query = query.replaces() == null ? query : partThatWasBilled(admit);
+        }
+        keepRefusal(line, null);
+        line.stages.add(new Stage(query, admit, 0));
+        running.put(admit.id(), line);
+    }
+
+    /** It replaced a query from before the stretch, which paid for the rest of its data. */
+    private static Query partThatWasBilled(Event.Admit admit) {
+        double usd = admit.decision().placement().usd();
+        double share = usd == 0 ? 1 : admit.billedUsd() / usd;
+        return admit.query()
+                .withInputs(admit.query().inputs().stream()
+                        .map(input -> new Input(
+                                input.name(),
+                                input.sites(),
+                                share * input.gb(),
+                                input.cores(),
+                                share * input.outputGb(),
+                                input.splittable(),
+                                input.group(),
+                                input.allowedSites(),
+                                input.days()))
+                        .toList());
+    }
+
+    private void refused(Event.Reject reject, Query query) {
+        Line line = query.replaces() == null ? null : running.get(query.replaces());
+        if (line != null) {
+            keepRefusal(line, reject);
+        } else if (query.replaces() != null) {
+            resizesLeftOut++;
+        } else {
+            addRefused(named(query, withoutCell(query.id()), null), reject, 0);
         }
     }
 
-    /** Only a running query can be replaced, so each stage but the last runs on while the next is being decided. */
+    private void keepRefusal(Line line, Event.@Nullable Reject latest) {
+        resizesLeftOut += line.refusedResize == null ? 0 : 1;
+        line.refusedResize = latest;
+    }
+
     private void addReleased() {
-        for (int index = 0; index < released.size(); index++) {
-            Stage stage = released.get(index);
-            double overlapS = index + 1 < released.size() ? ReplaySummary.PROMPT_S : 0;
-            // Stages of one millisecond keep their order.
-            add(stage.admit.query(), stage.admit.time().plusNanos(index), stage.runsS + overlapS);
+        if (released != null) {
+            addLine(released);
+            released = null;
         }
-        released = List.of();
     }
 
-    private void add(Query asked, Instant time, double runsS) {
-        String replaces = asked.replaces();
-        Query query = asked.withReplaces(null)
-                .withId(withoutCell(asked.id()))
-                .withReplaces(replaces == null ? null : withoutCell(replaces));
+    /** Only a running query can be replaced, so each stage runs on while the next is being decided. */
+    private void addLine(Line line) {
+        Event.Reject refusal = line.refusedResize;
+        List<String> ids = withOneHome(Stream.concat(
+                        line.stages.stream().map(stage -> stage.admit.id()),
+                        Stream.ofNullable(refusal).map(Event.Reject::id))
+                .map(HistoryImport::withoutCell)
+                .toList());
+        int last = line.stages.size() - 1;
+        for (int index = 0; index <= last; index++) {
+            Stage stage = line.stages.get(index);
+            Query query = named(stage.query, ids.get(index), index == 0 ? null : ids.get(index - 1));
+            double runsS = index < last
+                    ? stage.heldS + ReplaySummary.PROMPT_S
+                    : Math.max(
+                            stage.heldS
+                                    - lag.secondsFor(
+                                            query, stage.admit.decision().placement()),
+                            refusal == null ? 0 : secondsBetween(stage.admit.time(), refusal.time()));
+            // Stages of one millisecond keep their order.
+            add(query, stage.admit.time().plusNanos(index), runsS, 0);
+        }
+        if (refusal != null) {
+            addRefused(named(requireNonNull(refusal.query()), ids.get(last + 1), ids.get(last)), refusal, last + 1);
+        }
+    }
+
+    /** A refusal that time might have cured came at the end of the query's wait. */
+    private void addRefused(Query query, Event.Reject reject, int place) {
+        double waitedS =
+                reject.decision().retryable() ? estate.rulesOf(query.tenant()).longestWaitS(query) : 0;
+        add(query, reject.time().plusNanos(place), query.durationS(), waitedS);
+    }
+
+    private void add(Query query, Instant time, double runsS, double waitedS) {
         long atNanos = Duration.between(Instant.EPOCH, time).toNanos();
         try {
-            rows.add(new Row(query.id(), atNanos, 0, queries++, runsS, Json.bytes(query)));
+            rows.add(new Row(query.id(), atNanos, 0, queries++, runsS, waitedS, Json.bytes(query)));
         } catch (IOException fault) {
             throw new UncheckedIOException(fault);
         }
+    }
+
+    private static Query named(Query query, String id, @Nullable String replaces) {
+        return query.withReplaces(null).withId(id).withReplaces(replaces);
+    }
+
+    /** The cluster's cells may differ from a replay's, in which a line's IDs must have one home too. */
+    private List<String> withOneHome(List<String> ids) {
+        if (ids.size() == 1
+                || !ids.stream().allMatch(estate::knowsHomeOf)
+                || ids.stream().map(estate::homeOf).distinct().count() == 1) {
+            return ids;
+        }
+        String suffix = estate.suffixOf(estate.homeOf(ids.get(0)));
+        return ids.stream().map(id -> id.replace('@', '=') + suffix).toList();
     }
 
     /** A replay founds its cells anew, so an ID's number of a cell moves before its site: {@code q@b:1} becomes {@code q=1@b}. */

@@ -30,13 +30,14 @@ final class SortedRows implements Closeable {
     private static final int ROW_OVERHEAD_BYTES = 160;
 
     /** A query as JSON, when it came, and where in the logs it stands. */
-    record Row(String id, long atNanos, int file, long line, double runsS, byte[] query) {
+    record Row(String id, long atNanos, int file, long line, double runsS, double waitedS, byte[] query) {
         void writeTo(DataOutputStream out) throws IOException {
             out.writeUTF(id);
             out.writeLong(atNanos);
             out.writeInt(file);
             out.writeLong(line);
             out.writeDouble(runsS);
+            out.writeDouble(waitedS);
             out.writeInt(query.length);
             out.write(query);
         }
@@ -47,6 +48,7 @@ final class SortedRows implements Closeable {
                     in.readLong(),
                     in.readInt(),
                     in.readLong(),
+                    in.readDouble(),
                     in.readDouble(),
                     in.readNBytes(in.readInt()));
         }
@@ -112,7 +114,8 @@ final class SortedRows implements Closeable {
         Source sorted = sorted();
         Row first = sorted.next();
         for (Row row = first; first != null && row != null; row = sorted.next()) {
-            String times = "{\"at_s\":" + seconds(row.atNanos() - first.atNanos()) + ",\"runs_s\":" + row.runsS();
+            String times = "{\"at_s\":" + seconds(row.atNanos() - first.atNanos()) + ",\"runs_s\":" + row.runsS()
+                    + (row.waitedS() > 0 ? ",\"waited_s\":" + row.waitedS() : "");
             Instant time = Instant.EPOCH.plusNanos(row.atNanos()).truncatedTo(ChronoUnit.MILLIS);
             out.write((times + ",\"time\":\"" + time + "\",\"query\":").getBytes(US_ASCII));
             out.write(row.query());

@@ -158,7 +158,7 @@ public final class TraceImport implements Closeable {
             resultsLeftOut += query.resultSite() == null && logged.outputGb() > 0 ? 1 : 0;
             queriesWithoutUser += logged.user() == null ? 1 : 0;
             long atNanos = Duration.between(Instant.EPOCH, logged.submitted()).toNanos();
-            byId.add(new Row(query.id(), atNanos, files.size() - 1, line, query.durationS(), Json.bytes(query)));
+            byId.add(new Row(query.id(), atNanos, files.size() - 1, line, query.durationS(), 0, Json.bytes(query)));
         } catch (InvalidInputException fault) {
             listener.fault(locate(file, line, fault));
         } catch (IOException fault) {

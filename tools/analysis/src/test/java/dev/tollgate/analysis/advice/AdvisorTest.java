@@ -274,15 +274,73 @@ class AdvisorTest {
         assertThat(advice.notes()).anyMatch(note -> note.contains("stay if they fit: cold"));
     }
 
+    @Test
+    void aCopyIsNotShortenedIfTheSlicesMissItsLongReads() {
+        Copy month = new Copy("hot", "c", 30, List.of("a", "c"));
+        Input report = new Input("hot", List.of("a"), 0.6, 1, 0, true, null, null, 30);
+        Excerpt excerpt = IntStream.range(0, 144)
+                .mapToObj(slice -> weekWith(600 * slice, report, 10, 30))
+                .filter(one ->
+                        one.lines().stream().noneMatch(line -> line.query().id().startsWith("night")))
+                .findFirst()
+                .orElseThrow();
+        Advice advice = new Advisor(TRIANGLE, TABLES.withCopies(List.of(month)), excerpt, 10_000, options(), line -> {})
+                .advise();
+        assertThat(advice.copies())
+                .map(Advice.Entry::copy)
+                .filteredOn(copy -> copy.site().equals("c"))
+                .containsExactly(month);
+    }
+
+    @Test
+    void aTraceWithLongJobsIsNotCutToSlices() {
+        Excerpt excerpt =
+                weekWith(0, reads(index -> "hot").get(0).query().inputs().get(0), 7200, 0.6);
+        assertThat(excerpt.isSample()).isTrue();
+        assertThat(excerpt.orWholeIfUnlike().isSample()).isFalse();
+    }
+
+    @Test
+    void norIsOneWithLongLinesOfResizes() {
+        Excerpt excerpt = new Excerpt(Estate.of(TRIANGLE));
+        Query query = reads(index -> "hot").get(0).query();
+        for (int minute = 0; minute < 7 * 1440; minute++) {
+            excerpt.add(new TraceLine(
+                    60 * minute,
+                    62,
+                    query.withId("q" + minute).withReplaces(minute % 60 == 0 ? null : "q" + (minute - 1))));
+        }
+        assertThat(excerpt.isSample()).isTrue();
+        assertThat(excerpt.orWholeIfUnlike().lines())
+                .filteredOn(line -> line.query().replaces() != null)
+                .hasSize(7 * 24 * 59);
+    }
+
+    @Test
+    void longJobsAmongTooManyQueriesAreRefused() {
+        Excerpt excerpt = new Excerpt(Estate.of(TRIANGLE));
+        Query query = reads(index -> "hot").get(0).query();
+        IntStream.range(0, 700_000)
+                .forEach(second -> excerpt.add(new TraceLine(second, second % 3600 == 0 ? 3000 : 1, query)));
+        assertThatThrownBy(excerpt::orWholeIfUnlike).hasMessageContaining("up to 642,857 queries");
+    }
+
     /** One small query after another keeps the estate busy. */
     private static Excerpt weekWithAJobAt(int secondOfDay, double gb) {
+        return weekWith(secondOfDay, new Input("cold", List.of("a"), gb, 1, 0, true, null, null, 1), 10, 0.6);
+    }
+
+    private static Excerpt weekWith(int secondOfDay, Input nightly, double runsS, double smallGb) {
         Excerpt excerpt = new Excerpt(Estate.of(TRIANGLE));
-        Query small = reads(index -> "hot").get(0).query();
-        Query job = small.withInputs(List.of(new Input("cold", List.of("a"), gb, 1, 0, true, null, null, 1)));
+        Query small = reads(index -> "hot")
+                .get(0)
+                .query()
+                .withInputs(List.of(new Input("hot", List.of("a"), smallGb, 1, 0, true, null, null, 1)));
+        Query job = small.withInputs(List.of(nightly));
         for (int atS = 0; atS < 7 * 86_400; atS += 300) {
             excerpt.add(new TraceLine(atS, 300, small.withId("q" + atS)));
             if (atS % 86_400 == secondOfDay) {
-                excerpt.add(new TraceLine(atS, 10, job.withId("night" + atS)));
+                excerpt.add(new TraceLine(atS, runsS, job.withId("night" + atS)));
             }
         }
         return excerpt;

@@ -15,7 +15,11 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
-import dev.tollgate.testing.KnownBug;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.replay.Replay;
+import dev.tollgate.replay.ReplayObserver;
+import dev.tollgate.replay.ReplayOptions;
+import dev.tollgate.replay.ReplaySummary;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -24,11 +28,25 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class HistoryImportTest {
     private static final Instant START = Instant.parse("2026-03-17T09:00:00Z");
+    private static final Estate WIDE = parse("""
+            sites:
+              - {name: a, region: r, servers: 1, cores_per_server: 1}
+              - {name: b, region: r, servers: 1, cores_per_server: 1}
+              - {name: c, region: r, servers: 1, cores_per_server: 1}
+              - {name: d, region: far, servers: 1, cores_per_server: 1}
+            links:
+              - {a: a, b: b, gbps: 1, usd_per_gb: 0, rtt_ms: 30}
+              - {a: a, b: c, gbps: 1, usd_per_gb: 0, rtt_ms: 30}
+              - {a: b, b: c, gbps: 1, usd_per_gb: 0, rtt_ms: 30}
+              - {a: a, b: d, gbps: 1, usd_per_gb: 0, rtt_ms: 90}
+            """);
 
     @TempDir
     Path folder;
@@ -52,17 +70,18 @@ class HistoryImportTest {
                 .extracting(
                         line -> line.query().id(),
                         line -> Math.rint(line.atS() * 1000) / 1000,
-                        TraceLine::runsS,
+                        line -> Math.rint(line.runsS() * 1000) / 1000,
                         line -> line.query().cores())
                 .containsExactly(
                         tuple("small", 0.0, 4.0, 1.0),
-                        tuple("other", 1.0, 5.0, 3.0),
+                        tuple("other", 1.0, 4.995, 3.0),
                         tuple("large", 2.0, 40.0, 50.0),
-                        tuple("last", 40.0, 5.0, 2.0),
+                        tuple("last", 40.0, 4.995, 2.0),
+                        tuple("itsRest", 50.0, 49.995, 2.0),
                         tuple("refused", 60.0, 10.0, 7.0));
         assertThat(trace)
                 .extracting(line -> line.query().replaces())
-                .containsExactly(null, null, "small", "large", null);
+                .containsExactly(null, null, "small", "large", null, null);
     }
 
     @Test
@@ -70,7 +89,7 @@ class HistoryImportTest {
         assertThat(trace(
                         reject(0, query("own", "t", 1).withMaxWaitS(20)),
                         reject(1, query("tenants", "t", 1).withTenant("patient"))))
-                .extracting(line -> line.query().maxWaitS())
+                .extracting(line -> line.withWaitLeft(estate(20)).query().maxWaitS())
                 .containsExactly(0.001, 0.001);
     }
 
@@ -83,7 +102,7 @@ class HistoryImportTest {
                 admit(1, query("rest", "output#0", 0).withLabels(spark).withReplaces("scan")));
         assertThat(trace)
                 .extracting(line -> line.query().inputs().get(0).name(), TraceLine::runsS)
-                .containsExactly(tuple("orders#0", 3.0), tuple("output#0", 99.0));
+                .containsExactly(tuple("orders#0", 3.0), tuple("output#0", 98.995));
     }
 
     @Test
@@ -100,18 +119,90 @@ class HistoryImportTest {
     }
 
     @Test
-    @KnownBug("NEW2286")
     void aRefusedQueryGetsTheRestOfALongerDefaultWait() throws IOException {
         Query refused = trace(reject(0, query("q", "t", 1).withTenant("patient")))
                 .get(0)
+                .withWaitLeft(estate(60))
                 .query();
 
-        assertThat(estate(60).rulesOf("patient").maxWaitS(refused)).isGreaterThanOrEqualTo(40);
+        assertThat(estate(60).rulesOf("patient").maxWaitS(refused)).isEqualTo(40);
+    }
+
+    @Test
+    void aReplayGivesOnlyWhatIsLeftOfAWait() throws IOException {
+        List<TraceLine> trace = trace(
+                admit(0, query("first", "t", 1)),
+                reject(21, query("q", "t", 1).withTenant("patient")),
+                release(30, "first"));
+
+        assertThat(replay(estate(20), trace).admitted()).isEqualTo(1);
+        assertThat(replay(estate(25), trace).admitted()).isEqualTo(1);
+        assertThat(replay(estate(60), trace).admitted()).isEqualTo(2);
+    }
+
+    @Test
+    void theResizeOfAnEarlierQueryHasItsCoresAndTheDataThatItWasBilledFor() throws IOException {
+        Query grown = query("grown", "t", 2).withReplaces("fromBefore");
+        Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of(), Map.of()), 8);
+        Query line = trace(new Event.Admit(
+                        0, START, "grown", grown, new Decision.Admission("grown", placement, 0, 1), 6.0, null, null))
+                .get(0)
+                .query();
+
+        assertThat(line.replaces()).isNull();
+        assertThat(line.inputs()).extracting(Input::cores, Input::gb).containsExactly(tuple(2.0, 0.25));
+    }
+
+    @Test
+    void aRefusedGrowthIsRefusedAgainUnlessThereIsMoreRoom() throws IOException {
+        List<TraceLine> trace = trace(
+                admit(0, query("small", "t", 1)),
+                reject(3, query("first", "t", 3).withReplaces("small")),
+                reject(5, query("second", "t", 2).withReplaces("small")),
+                release(6, "small"));
+
+        assertThat(trace).extracting(line -> line.query().id()).containsExactly("small", "second");
+        assertThat(replay(estate(20), trace).admitted()).isEqualTo(1);
+        assertThat(replay(parse("sites: [{name: a, region: r, servers: 2, cores_per_server: 1}]\nlinks: []"), trace)
+                        .admitted())
+                .isEqualTo(2);
+    }
+
+    @Test
+    void stepsThatRanBackToBackDoNotOverlapInAReplay() throws IOException {
+        Event[] steps = IntStream.range(0, 30)
+                .boxed()
+                .flatMap(step ->
+                        Stream.of(admit(step, query("s" + step + "@b", "t", 1)), release(step + 1, "s" + step + "@b")))
+                .toArray(Event[]::new);
+
+        assertThat(replay(WIDE, trace(WIDE, steps)).admitted()).isEqualTo(30);
+    }
+
+    @Test
+    void aLineFromOneCellHasOneHomeAmongSeveral() throws IOException {
+        Event[] stages = IntStream.range(0, 10)
+                .boxed()
+                .flatMap(step -> Stream.of(
+                        admit(5 * step, query("s" + step, "t", 1).withReplaces(step == 0 ? null : "s" + (step - 1))),
+                        release(5 * step + 5, "s" + step)))
+                .toArray(Event[]::new);
+
+        assertThat(replay(WIDE, trace(WIDE, stages)).admitted()).isEqualTo(10);
+    }
+
+    private static ReplaySummary replay(Estate estate, List<TraceLine> trace) {
+        return Replay.run(
+                estate.topology(), trace, ReplayOptions.of(Policies.named(Policies.DEFAULT)), ReplayObserver.NONE);
     }
 
     private List<TraceLine> trace(Event... events) throws IOException {
+        return trace(estate(20), events);
+    }
+
+    private List<TraceLine> trace(Estate estate, Event... events) throws IOException {
         Path file = folder.resolve("trace.jsonl");
-        try (HistoryImport history = new HistoryImport(estate(20), folder, 1 << 20);
+        try (HistoryImport history = new HistoryImport(estate, folder, 1 << 20);
                 OutputStream out = Files.newOutputStream(file)) {
             List.of(events).forEach(history::add);
             history.endHistory(START.plusSeconds(100));
@@ -126,11 +217,16 @@ class HistoryImportTest {
                 links: []
                 tenants: [{name: patient, default_max_wait_s: %d}]
                 """.formatted(patientsWaitS);
+        return parse(topology);
+    }
+
+    private static Estate parse(String topology) {
         return Estate.of(Documents.parse(topology.getBytes(StandardCharsets.UTF_8), Topology.class));
     }
 
     private static Query query(String id, String input, double cores) {
-        return Query.of(id, 10, List.of(new Input(input, List.of("a"), 1, cores, 0, true, null, null)));
+        return Query.of(id, 10, List.of(new Input(input, List.of("a"), 1, cores, 0, true, null, List.of("a"))))
+                .withValue(1e6);
     }
 
     private static Event admit(int atS, Query query) {

@@ -1,0 +1,42 @@
+package dev.tollgate.model;
+
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * A cell did not know the date while it logged the events after {@code afterSeq}, up to and with {@code lastSeq}. It has
+ * since found that they happened {@code byMs} later than they say. Events never change, so reports add that. A stored format.
+ */
+public record DateCorrection(long afterSeq, long lastSeq, long byMs) {
+    /** A query's event, at the time that all of the corrections give it. Any other event is returned as it is. */
+    public static Event apply(List<DateCorrection> corrections, Event event) {
+        long byMs = 0;
+        for (DateCorrection one : corrections) {
+            byMs += one.afterSeq < event.seq() && event.seq() <= one.lastSeq ? one.byMs : 0;
+        }
+        return byMs == 0 ? event : at(event.time().plusMillis(byMs), event);
+    }
+
+    private static Event at(Instant time, Event event) {
+        if (event instanceof Event.Admit admit) {
+            return new Event.Admit(
+                    admit.seq(),
+                    time,
+                    admit.id(),
+                    admit.query(),
+                    admit.decision(),
+                    admit.alreadyPaidUsd(),
+                    admit.shrinks(),
+                    admit.carried());
+        }
+        if (event instanceof Event.Reject reject) {
+            return new Event.Reject(reject.seq(), time, reject.id(), reject.query(), reject.decision());
+        }
+        if (event instanceof Event.Release release) {
+            return new Event.Release(release.seq(), time, release.id(), release.cause(), release.actual());
+        }
+        return event instanceof Event.Report report
+                ? new Event.Report(report.seq(), time, report.id(), report.actual())
+                : event;
+    }
+}
