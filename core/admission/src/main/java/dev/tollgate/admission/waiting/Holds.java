@@ -33,6 +33,9 @@ final class Holds {
         Claims leftToOwners = Claims.NONE;
 
         long start;
+
+        /** At its last review. */
+        boolean isShort;
         /** Those on which it was judged by the borrowers' own word, and so may ask them for room. */
         Claims soughtOfBorrowers = Claims.NONE;
         /** What those that go before it in the line may still take. */
@@ -125,7 +128,7 @@ final class Holds {
         }
     }
 
-    /** Follows a change of the resource. Returns the holder if it now has all that it needs. */
+    /** Follows a change of the resource. Returns the holder if it has just come to have all that it needs. */
     @Nullable
     Attempt review(ResourceState state) {
         Hold hold = byResource.get(state.index);
@@ -145,8 +148,10 @@ final class Holds {
         if (held != state.held()) {
             state.setHeld(held);
         }
-        Claims lacking = hold.needs.map((resource, amount) -> amount - unreserved(states.get(resource)));
-        return lacking.size() == 0 ? hold.holder : null;
+        Claims lacking = hold.needs.map((resource, amount) -> amount - unreserved(states.get(resource)) + states.get(resource).yielded());
+        boolean wasShort = hold.isShort;
+        hold.isShort = lacking.size() > 0;
+        return wasShort && !hold.isShort ? hold.holder : null;
     }
 
     private void askTheBorrowers(ResourceState state, Attempt waiter) {

@@ -51,7 +51,11 @@ public final class WaitingRoom {
     /** By site, those that would have to send their data there. Many cannot, so their vain plans must not end the others' offer. */
     private final Map<Integer, WaitingLine> linesFromAfar = new HashMap<>();
 
-    private final Set<WaitingLine> offering = new LinkedHashSet<>();
+    private final Offers offers;
+
+    /** The line that woke each query which is being planned or secured. */
+    private final Map<Attempt, WaitingLine> wokenBy = new HashMap<>();
+
     private final Set<Attempt> cutOff = new LinkedHashSet<>();
     /** Those that are to be planned whatever is free. */
     private final RankedQueue due;
@@ -71,6 +75,7 @@ public final class WaitingRoom {
         ownersHolds = new OwnersHolds(states, time, running);
         cheaperLater = new CheaperLater(context, running);
         due = new RankedQueue(order);
+        offers = new Offers(time);
     }
 
     /** The held room that the query may be planned on. */
@@ -97,6 +102,10 @@ public final class WaitingRoom {
         if (attempt == lastOffered && lastOffering != null) {
             lastOffering.offeredInVain();
         }
+        WaitingLine waker = wokenBy.remove(attempt);
+        if (waker != null) {
+            offers.inVain(waker, 1 + attempt.failedPlans);
+        }
         Map<WaitingLine, Long> missing = new LinkedHashMap<>();
         Map<ResourceState, Long> near = missingIn(attempt, refusal);
         near.forEach((state, amount) ->
@@ -116,6 +125,7 @@ public final class WaitingRoom {
 
     /** Nobody asks for it, so it is offered nothing, and nothing is held for it. It is listed until its wait is over. */
     public void setAside(Attempt attempt) {
+        wokenBy.remove(attempt);
         order.setAside(attempt);
         holds.giveBack(attempt);
         if (time.now() < attempt.waitsUntil) {
@@ -240,6 +250,9 @@ public final class WaitingRoom {
             remove(attempt);
             holds.giveBack(attempt);
             order.leave(attempt);
+            if (wokenBy.remove(attempt) != null) {
+ offers.taken();
+}
         }
     }
 
@@ -262,7 +275,7 @@ public final class WaitingRoom {
 
     private void offerTo(@Nullable WaitingLine line) {
         if (line != null && line.review()) {
-            offering.add(line);
+            offers.add(line);
         }
     }
 
@@ -281,7 +294,7 @@ public final class WaitingRoom {
     }
 
     public boolean mayHaveNext() {
-        return !due.isEmpty() || !offering.isEmpty();
+        return !due.isEmpty() || !offers.open().isEmpty();
     }
 
     public int size() {
@@ -292,7 +305,7 @@ public final class WaitingRoom {
     public @Nullable Attempt next() {
         lastOffered = due.first();
         lastOffering = null;
-        for (Iterator<WaitingLine> each = offering.iterator(); each.hasNext(); ) {
+        for (Iterator<WaitingLine> each = offers.open().iterator(); each.hasNext(); ) {
             WaitingLine line = each.next();
             Attempt first = line.next();
             if (first == null) {
@@ -302,6 +315,9 @@ public final class WaitingRoom {
                 lastOffering = line;
             }
         }
+        if (lastOffered != null && lastOffering != null) {
+ wokenBy.put(lastOffered, lastOffering);
+}
         return lastOffered;
     }
 

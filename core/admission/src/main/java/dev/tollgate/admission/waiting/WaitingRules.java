@@ -37,7 +37,13 @@ final class WaitingRules {
     /** A release is offered until this many plans have failed. */
     static final int VAIN_PLANS_PER_RELEASE = 4;
 
-    /** Or until this many queries have been passed over without a plan, which costs about as much. */
+    /** Offers in vain get the same share of the leader's time as naps. */
+    static final long REST_PER_VAIN_PLAN = NAP_PER_PLANNING_TIME * LEAST_PLANNING_TIME;
+
+    /** So many need no rest, after a quiet time. */
+    static final int VAIN_PLANS_AT_ONCE = 1000;
+
+    /** An offer also ends once this many queries have been passed over without a plan, which costs about as much. */
     static final int SKIPS_PER_RELEASE = 256;
 
     private WaitingRules() {}
