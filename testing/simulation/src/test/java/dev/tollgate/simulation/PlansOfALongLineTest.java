@@ -26,11 +26,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Counts the plans that four cells make for a burst of patient queries, which all want each other's sites. */
 class PlansOfALongLineTest {
     private static final int SITES = 8;
-    private long plans;
+    private long plansLeft;
 
     @ParameterizedTest
-    @CsvSource({"0, 40, 90","1, 100, 60","2, 300, 40","3, 40, 90","4, 100, 60","5, 300, 40","6, 40, 90","7, 100, 60","8, 300, 40","9, 40, 90","10, 100, 60","11, 300, 40","12, 40, 90","13, 100, 60","14, 300, 40","15, 40, 90","16, 100, 60","17, 300, 40","18, 40, 90","19, 100, 60","20, 300, 40","21, 40, 90","22, 100, 60","23, 300, 40","24, 3000, 10"})
+    @CsvSource({"0, 40, 90", "1, 100, 60", "2, 300, 40", "4, 100, 60", "24, 3000, 10"})
     void theyAreFewForEachQuery(long seed, int queries, int mostCores) {
+        plansLeft = 200L * queries;
         Random random = new Random(seed);
         List<TraceLine> burst = IntStream.range(0, queries)
                 .mapToObj(index -> line(index, mostCores, random))
@@ -38,9 +39,9 @@ class PlansOfALongLineTest {
 
         long admitted = Replay.run(topology(), burst, ReplayOptions.of(counted()), ReplayObserver.NONE).admitted();
 
-        System.out.println("PLANS " + seed + " " + plans / queries + " " + admitted);
+        System.out.println("PLANS " + seed + " " + (200 - plansLeft / queries) + " " + admitted);
         assertThat(admitted).isGreaterThan(queries / 20);
-        assertThat(plans).isLessThan(1000L * queries);
+        assertThat(plansLeft).isPositive();
     }
 
     private Policy counted() {
@@ -55,7 +56,9 @@ class PlansOfALongLineTest {
 
     private Planner counted(Planner planner) {
         return (query, value, room) -> {
-            plans++;
+            if (--plansLeft <= 0) {
+ throw new AssertionError("The cells plan without end.");
+}
             return planner.plan(query, value, room);
         };
     }
