@@ -1,6 +1,6 @@
 # NEW2221. A growth in the first half second of its owner's loss gives up its long promise
 
-Status: open
+Status: fixed
 
 A query with `lease_s` 600 runs at another cell's site, and that cell is lost. Before it is missed, the query grows within what was lent ahead. The replacement has 87 s, and ends unless the owner returns by then. Its holder is told that truly, and nothing is overbooked.
 
@@ -8,6 +8,11 @@ A query with `lease_s` 600 runs at another cell's site, and that cell is lost. B
 
 **Cause.** A replacement is logged before its pin is asked for, and the lost owner grants none for the larger amount.
 
-**Left to try.** Get the pin before the replacement is proposed.
+**Fix.** A long lease that replaces a long lease, and borrows more, is listed with its owners while it is still being secured (`ReplacementPins`). It is proposed once all have granted that, with its pin right behind it.
+If an owner falls silent first, the query is planned again, and is `unreachable` if it needs that owner. The old lease goes on. The owner of a quota counts too, unless the cell's use fits its standing share.
 
-**Expected failure.** `testing/bugs/run --scripts NEW2221`.
+**Test.** `CosignersTest.aGrowthAtTheMomentOfItsOwnersLossKeepsALongPromise` stops the owner at eight moments around the request, and seven failed before. `aGrowthAtTheLossOfItsQuotasOwnerKeepsItsLease` shows that a quota had the same fault, for 5 s.
+
+**Run again.** On real processes the growth is `unreachable`.
+
+**Cost.** Such a growth is decided a round trip to the owners and their commit later. Its answer waited for that anyway. No format changes.

@@ -7,11 +7,14 @@ import dev.tollgate.admission.state.Peer;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.Snapshot.HeldLease;
+import dev.tollgate.ledger.Terms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All of one cell's loans: one from each other cell, and one to each. */
@@ -75,6 +78,22 @@ public final class CellLoans {
                 .distinct()
                 .map(this::from)
                 .toList();
+    }
+
+    /** All whose owners must grant the pin of a long lease. */
+    public List<BorrowedLoan> thatPin(HeldLease lease) {
+        return Stream.concat(behind(lease.claims()).stream(), lendersThatMustPin(lease).stream())
+                .toList();
+    }
+
+    public List<BorrowedLoan> lendersThatMustPin(HeldLease lease) {
+        Terms terms = states.ledger().loans().terms();
+        return terms.signers().isEmpty()
+                ? List.of()
+                : Arrays.stream(lease.claims().resources())
+                        .filter(index -> terms.needsItsLendersPin(lease, index, states.estate()))
+                        .mapToObj(index -> from(states.get(index).resource().owner()))
+                        .toList();
     }
 
     /** The peer's gossip has just replaced {@code earlier}. */

@@ -21,12 +21,10 @@ import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * Every answer about a held lease passes through here. The ledger knows when this cell would end the lease, but a holder
@@ -119,14 +117,14 @@ public final class Promises {
         HeldLease lease = leaseOf(record);
         double safeS = safeS(lease, time.now());
         if (safeS >= NEAR_ENOUGH * remainingS(record)
-                || (safeS > 0 && loansOf(lease).stream().anyMatch(BorrowedLoan::ownerIsSilent))) {
+                || (safeS > 0 && loans.thatPin(lease).stream().anyMatch(BorrowedLoan::ownerIsSilent))) {
             reply.accept(new Answer.Recorded(limited(record, safeS)));
             return;
         }
         Waiter waiter = new Waiter(request, record, lease, reply);
         waiters.add(waiter);
         waiter.timeout = time.timeout(time.now() + LONGEST_WAIT, () -> finish(waiter));
-        loansOf(lease).forEach(loan -> loan.askForTermAfter(waiter.since));
+        loans.thatPin(lease).forEach(loan -> loan.askForTermAfter(waiter.since));
     }
 
     private void wake() {
@@ -179,7 +177,7 @@ public final class Promises {
     }
 
     private boolean allGranted(Waiter waiter) {
-        return loansOf(waiter.lease).stream().allMatch(loan -> loan.hasTermFromAfter(waiter.since));
+        return loans.thatPin(waiter.lease).stream().allMatch(loan -> loan.hasTermFromAfter(waiter.since));
     }
 
     /** For how long from then the lease's loans are sure not to lapse. The holder counts from earlier still. */
@@ -194,27 +192,11 @@ public final class Promises {
                 }
             }
         }
-        for (BorrowedLoan lender : lendersThatMustPin(lease)) {
+        for (BorrowedLoan lender : loans.lendersThatMustPin(lease)) {
             safeS = Math.min(
                     safeS, Math.max(Terms.TERM_MS / 1e3, (lender.safeUntil(lease) - from) / (double) Timeline.SECOND));
         }
         return safeS * (1 - Ledger.HOLDER_CLOCK_ERROR);
-    }
-
-    private List<BorrowedLoan> loansOf(HeldLease lease) {
-        return Stream.concat(loans.behind(lease.claims()).stream(), lendersThatMustPin(lease).stream())
-                .toList();
-    }
-
-    private List<BorrowedLoan> lendersThatMustPin(HeldLease lease) {
-        Terms terms = states.ledger().loans().terms();
-        return terms.signers().isEmpty()
-                ? List.of()
-                : Arrays.stream(lease.claims().resources())
-                        .filter(index -> terms.needsItsLendersPin(lease, index, states.estate()))
-                        .mapToObj(
-                                index -> loans.from(states.get(index).resource().owner()))
-                        .toList();
     }
 
     private QueryRecord limited(QueryRecord record, double safeS) {

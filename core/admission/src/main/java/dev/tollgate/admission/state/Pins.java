@@ -56,7 +56,11 @@ public final class Pins {
         return mayBeNeededBy(lease) && lease.deadlineMs() > states.ledger().clockMs() + Terms.TERM_MS;
     }
 
-    void remove(@Nullable HeldLease lease) {
+    public void add(HeldLease lease) {
+        count(lease, 1);
+    }
+
+    public void remove(@Nullable HeldLease lease) {
         count(lease, -1);
         if (lease != null && outlastsATerm(lease)) {
             for (int resource : lease.claims().resources()) {

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Assignment;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.testing.KnownBug;
@@ -175,6 +177,50 @@ class CosignersTest {
                         regions.pinned(NA, "ap1", cores).withLeaseS(leaseS).withReplaces(old)))
                 .isEqualTo(Reasons.UNREACHABLE);
         assertThat(regions.keeps(old, 200)).as("the lease goes on").isTrue();
+    }
+
+    /** Whenever the owner is lost, the query goes on under the old lease or the new one. */
+    @ParameterizedTest
+    @ValueSource(doubles = {-0.3, 0, 0.03, 0.06, 0.1, 0.15, 0.2, 0.3})
+    void aGrowthAtTheMomentOfItsOwnersLossKeepsALongPromise(double lostAfterS) {
+        String old = regions.admit(regions.pinned(NA, "ap1", 10).withLeaseS(600));
+        Query larger = regions.pinned(NA, "ap1", 12).withLeaseS(600).withReplaces(old);
+
+        assertThat(regions.keeps(survivorOf(larger, lostAfterS), 200))
+                .as("the lease goes on")
+                .isTrue();
+    }
+
+    /** The cell's standing share has room for the smaller pair. */
+    @ParameterizedTest
+    @CsvSource({"10, 0, true", "10, -2, true", "200, 0, false", "200, -2, false"})
+    void aGrowthAtTheLossOfItsQuotasOwnerKeepsItsLease(int cores, double lostAfterS, boolean admitted) {
+        regions = new Regions(new TenantLimit("default", 300.0, null, null));
+        if (regions.ownerOf(Resource.coreQuotaName("default")) != AP) {
+            regions.move(AP, List.of(), List.of("default"), null);
+        }
+        regions.stage.runFor(10);
+        String old = regions.admit(regions.pinned(NA, "na1", cores).withLeaseS(600));
+        Query larger = regions.pinned(NA, "na1", cores + 2).withLeaseS(600).withReplaces(old);
+
+        String survivor = survivorOf(larger, lostAfterS);
+
+        assertThat(regions.keeps(survivor, 200)).as("the lease goes on").isTrue();
+        assertThat(survivor).isEqualTo(admitted ? larger.id() : old);
+    }
+
+    /** The ID that is held once the replacement has been decided, if ap stops that long after it is submitted. */
+    private String survivorOf(Query replacement, double lostAfterS) {
+        regions.stage.runFor(1);
+        if (lostAfterS > 0) {
+            regions.stage.world.group(NA).leader().request(new Request.Submit(replacement, 10_000), answer -> {});
+            regions.stage.runFor(lostAfterS);
+        }
+        regions.stage.world.group(AP).stop();
+        regions.stage.runFor(Math.max(0, -lostAfterS));
+        String reason = regions.reasonFor(replacement);
+        assertThat(reason).isIn("admitted", Reasons.UNREACHABLE);
+        return reason.equals("admitted") ? replacement.id() : replacement.replaces();
     }
 
     @Test
