@@ -66,7 +66,14 @@ final class Digests {
     private static long ofTransfer(Transfer transfer) {
         long own = of(transfer.microUsd(), transfer.fromMs(), transfer.fromDateMs(), transfer.lengthMs());
         Transfer.Line line = transfer.line();
-        return line == null ? own : of(own, line.first().hashCode(), line.billedMicroUsd());
+        return line == null
+                ? own
+                : of(
+                        own,
+                        line.first().hashCode(),
+                        line.billedMicroUsd(),
+                        line.replacements(),
+                        line.sites().hashCode());
     }
 
     static long ofTerms(Terms terms) {

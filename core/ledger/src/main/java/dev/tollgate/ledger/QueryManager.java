@@ -145,8 +145,10 @@ final class QueryManager {
                     && held.transfer != null
                     && old != null
                     && accounts.estate().has(Capability.BILLED_LINES)) {
-                held.transfer =
-                        held.transfer.after(old.id, requireNonNull(old.transfer), held.transfer.microUsd() - paid);
+                held.transfer = held.transfer.after(
+                        (Decision.Admission) leaseManager.decided(old).decision(),
+                        requireNonNull(old.transfer),
+                        held.transfer.microUsd() - paid);
             }
             held.run = new Run(
                     query.tenant(),

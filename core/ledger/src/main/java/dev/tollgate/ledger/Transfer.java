@@ -2,9 +2,12 @@ package dev.tollgate.ledger;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +25,22 @@ public record Transfer(
         long lengthMs,
         @Nullable Line line) {
     /** The stored form of {@link Lease.Line}. */
-    public record Line(String first, long billedMicroUsd) {
+    public record Line(String first, long billedMicroUsd, long replacements, List<String> sites) {
+        public Line {
+            sites = List.copyOf(requireNonNullElse(sites, List.of()));
+        }
+
         Lease.Line view() {
-            return new Lease.Line(first, billedMicroUsd / 1e6);
+            return new Lease.Line(first, billedMicroUsd / 1e6, replacements, sites);
+        }
+
+        private Line after(Placement replaced, long moreMicroUsd) {
+            Stream<String> readAt = replaced.parts().stream()
+                    .flatMap(part -> Stream.of(part.route(), part.resultRoute()))
+                    .filter(route -> route.size() > 1)
+                    .map(route -> route.get(route.size() - 1));
+            List<String> all = Stream.concat(sites.stream(), readAt).distinct().toList();
+            return new Line(first, (long) ((double) billedMicroUsd + moreMicroUsd), replacements + 1, all);
         }
     }
 
@@ -54,10 +70,9 @@ public record Transfer(
     }
 
     /** For a replacement that was billed only that much, since the old query had paid the rest. */
-    Transfer after(String oldId, Transfer old, long billedMicroUsd) {
-        Line before = requireNonNullElse(old.line, new Line(oldId, old.microUsd));
-        return new Transfer(microUsd, fromMs, fromDateMs, lengthMs, new Line(before.first, (long)
-                ((double) before.billedMicroUsd + billedMicroUsd)));
+    Transfer after(Decision.Admission replaced, Transfer old, long billedMicroUsd) {
+        Line before = requireNonNullElse(old.line, new Line(replaced.id(), old.microUsd, 0, List.of()));
+        return new Transfer(microUsd, fromMs, fromDateMs, lengthMs, before.after(replaced.placement(), billedMicroUsd));
     }
 
     /** What was paid for data that cannot have moved yet. A replacement is not billed for that again. */

@@ -24,8 +24,14 @@ public record Lease(
      * The query, and those before it that have paid toward its bill. What they move together is limited by what they paid.
      *
      * @param first the ID of the earliest
+     * @param replacements how many came before this one
+     * @param sites where those could read data from other sites
      */
-    public record Line(String first, double billedUsd) {}
+    public record Line(String first, double billedUsd, long replacements, List<String> sites) {
+        public Line {
+            sites = List.copyOf(requireNonNullElse(sites, List.of()));
+        }
+    }
 
     /**
      * Who has last taken the lease over. Any other holder must stop, and may rely on this answer for nothing.

@@ -154,10 +154,14 @@ final class LeaseWatch {
     }
 
     private String endOfLease() {
-        return refused ? "its lease has ended" : "the cluster has not confirmed its lease in time";
+        return refused || isReplaced() ? "its lease has ended" : "the cluster has not confirmed its lease in time";
     }
 
     private boolean isHeld() {
-        return Monotonic.millis() < heldUntilMs;
+        return Monotonic.millis() < heldUntilMs && !isReplaced();
+    }
+
+    private boolean isReplaced() {
+        return permit != null && permit.bill.isClosed();
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.relay;
 
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.relay.hop.ReadRefusal;
@@ -25,19 +26,28 @@ final class Permit {
     final Slots.Owner owner;
     private final RecentReads recent = new RecentReads();
 
-    private final Bill bill;
+    final Bill bill;
     private final Map<String, Double> usdPerByte;
+    private final double shareOfBill;
     private final double rank;
-    private final String site;
+    final String site;
     private final long allowedBytes;
     private final Map<Allowances.Transfer, List<Route>> routes = new HashMap<>();
 
     /**
      * What the query's line of replacements has paid and spent.
      *
-     * @param paidUsd infinite for a query that paid its own bill, which its allowances keep it to
+     * @param line null for a query that paid its own bill, which its allowances keep it to
      */
-    record Bill(double paidUsd, LineSpending spent) {}
+    record Bill(Lease.@Nullable Line line, LineSpending spent) {
+        long place() {
+            return line == null ? 0 : line.replacements();
+        }
+
+        boolean isClosed() {
+            return spent.isClosed(place());
+        }
+    }
 
     /** A link, named also by the site that sends on it. It is not planned if the query declared no bytes for it. */
     private record Link(
@@ -93,10 +103,13 @@ final class Permit {
 
         /** A read within the site is free. */
         void charge(long bytes) {
+            if (bill.isClosed()) {
+                throw new ReadRefusal(409, id + " has been replaced.");
+            }
             if (!links.isEmpty() && !traffic.tryCharge(bytes, allowedBytes)) {
                 throw ReadRefusal.beyondAllowance(id, allowedBytes, "to " + site);
             }
-            if (!bill.spent.trySpend(usd(bytes), Allowances.MARGIN * bill.paidUsd + usd(Allowances.SLACK_BYTES))) {
+            if (!bill.spent.trySpend(bill.place(), usd(bytes), leftUsd() + usd(Allowances.SLACK_BYTES))) {
                 traffic.refund(bytes);
                 throw new ReadRefusal(
                         ReadRefusal.BEYOND_ALLOWANCE,
@@ -114,11 +127,12 @@ final class Permit {
 
         void refund(long bytes) {
             traffic.refund(links.isEmpty() ? 0 : bytes);
-            bill.spent.refund(usd(bytes));
+            bill.spent.refund(bill.place(), usd(bytes));
         }
 
         void delivered(int bytes) {
             links.forEach(link -> link.delivered.add(bytes));
+            bill.spent.delivered(bill.place(), usd(bytes));
         }
 
         private double lead() {
@@ -145,6 +159,7 @@ final class Permit {
         Allowances allowances = new Allowances(query, placement, scale);
         allowedBytes = allowances.atSite(site);
         usdPerByte = allowances.usdPerByte(placement.usd(), prices);
+        shareOfBill = allowances.shareOfBill(site, query, usdPerByte);
         Map<String, Long> needs = placement.needs(query).kbps();
         allowances.routes.forEach((transfer, shares) -> {
             if (transfer.site().equals(site)) {
@@ -154,6 +169,16 @@ final class Permit {
                 routes.put(transfer, own);
             }
         });
+    }
+
+    /** This site's part of what the query's predecessors have left. It is negative once they have used this site's slack. */
+    private double leftUsd() {
+        if (bill.line == null) {
+            return Double.POSITIVE_INFINITY;
+        }
+        double left = Math.max(0, Allowances.MARGIN * bill.line.billedUsd() - traffic.earlierSites.usd())
+                - bill.spent.closeBefore(bill.place());
+        return Math.min(left, left * shareOfBill);
     }
 
     /** For a look at this site's own files, which moves no byte. */

@@ -3,6 +3,7 @@ package dev.tollgate.relay;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import dev.tollgate.relay.hop.LineQuestion;
 import dev.tollgate.relay.hop.ReadRefusal;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -33,9 +34,7 @@ final class Permits {
     synchronized Permit issue(
             Query query, Placement placement, double rank, Lease.@Nullable Line line, Map<String, Double> prices) {
         Traffic traffic = trafficOf(query.id());
-        Permit.Bill bill = line == null
-                ? new Permit.Bill(Double.POSITIVE_INFINITY, traffic.line)
-                : new Permit.Bill(line.billedUsd(), keptLonger(line.first()).line);
+        Permit.Bill bill = new Permit.Bill(line, line == null ? traffic.line : keptLonger(line.first()).line);
         Permit permit = new Permit(query, placement, rank, site, scale, traffic, bill, prices);
         long bytes = permit.heapBytes();
         if (heapBytesByTenant.getOrDefault(permit.tenant, 0L) + bytes > freeHeapBytes) {
@@ -52,6 +51,10 @@ final class Permits {
         if (byId.computeIfPresent(permit.id, (id, own) -> own.remove(permit) && own.isEmpty() ? null : own) == null) {
             keepEnded(permit.id, permit.traffic);
         }
+    }
+
+    synchronized double closeBefore(LineQuestion asker) {
+        return keptLonger(asker.first()).line.closeBefore(asker.replacements());
     }
 
     private Traffic keptLonger(String id) {

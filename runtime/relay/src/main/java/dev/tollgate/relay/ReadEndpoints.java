@@ -106,6 +106,7 @@ final class ReadEndpoints {
         // retries.
         Future<Void> settled = hasJustWoken() ? vertx.timer(SETTLING_MS) : Future.succeededFuture();
         settled.compose(now -> onThisLoop(leases.confirm(holder)))
+                .compose(this::withEarlierSitesAsked)
                 .map(held -> {
                     List<Permit.Route> routes = held.permit().choose(input, file.group("site"));
                     Pump pump = forwarder.accept(request, held.permit().owner);
@@ -117,6 +118,13 @@ final class ReadEndpoints {
                     return pump;
                 })
                 .onFailure(fault -> ReadRefusal.send(fault, request.response()));
+    }
+
+    private Future<LeaseWatches.Held> withEarlierSitesAsked(LeaseWatches.Held held) {
+        Future<?> asked = leases.askEarlierSites(held.permit(), forwarder::ask);
+        return asked.isComplete()
+                ? Future.succeededFuture(held)
+                : onThisLoop(asked).map(held);
     }
 
     private boolean hasJustWoken() {

@@ -96,13 +96,14 @@ public final class Relay implements AutoCloseable {
         int mostReads = (int) Math.min(MOST_READS, heapBytes / HEAP_BYTES_PER_READ);
         LinkRates rates = new LinkRates();
         SharedLinks links = new SharedLinks(rates, requireNonNullElse(settings.spareUpTo(), 1.0), loops.next());
-        Forwarder forwarder = new Forwarder(vertx, tls, file::get, files, new Forwarder.Limits(mostReads, -1), links);
         Estate founding = new Estate(config.founding());
         Records records = new Records(vertx, tls, settings.urls(), founding);
         LeaseWatches leases = new LeaseWatches(
                 records,
                 new Topologies(vertx, records, founding, rates, settings.scale()),
                 new Permits(config.site(), settings.scale(), heapBytes / 8));
+        Forwarder forwarder = new Forwarder(
+                vertx, tls, file::get, files, new Forwarder.Limits(mostReads, -1), links, leases::closeBefore);
         loops.next().runOnContext(now -> vertx.setPeriodic(LeaseWatches.STEP_MS, timer -> leases.step()));
 
         Address bulk = Address.parse(requireNonNull(config.listen().bulk()));

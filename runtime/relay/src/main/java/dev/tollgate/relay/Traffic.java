@@ -12,6 +12,8 @@ final class Traffic {
     /** Of the line that begins with this query. */
     final LineSpending line = new LineSpending();
 
+    final EarlierSites earlierSites = new EarlierSites();
+
     private final Map<String, LongAdder> deliveredByLink = new ConcurrentHashMap<>();
     private final long id = ThreadLocalRandom.current().nextLong();
     private long chargedBytes;

@@ -8,7 +8,6 @@ import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.relay.hop.ReadRefusal;
-import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -24,9 +23,9 @@ class PermitsTest {
 
     @Test
     void aReplacementGetsNoNewAllowanceForWhatItsPredecessorHasRead() {
-        routeOf("first", null).charge(10_000_000);
+        read(routeOf("first", null), 10_000_000);
 
-        Permit.Route third = routeOf("third", new Lease.Line("first", 1.01));
+        Permit.Route third = routeOf("third", line(2, 1.01));
 
         assertThatThrownBy(() -> third.charge(10_000_000)).hasMessageContaining("more than they were billed for");
         third.charge(2_000_000);
@@ -34,14 +33,14 @@ class PermitsTest {
 
     @Test
     void aLineMayReadAllThatItPaidFor() {
-        Permit.Route second = routeOf("second", new Lease.Line("first", 1));
+        Permit.Route second = routeOf("second", line(1, 1));
         second.charge(10_000_000);
+        second.delivered(4_000_000);
         second.refund(6_000_000);
-        routeOf("third", new Lease.Line("first", 1)).charge(8_000_000);
-        routeOf("fourth", new Lease.Line("first", 2)).charge(12_000_000);
+        read(routeOf("third", line(2, 1)), 8_000_000);
+        read(routeOf("fourth", line(3, 2)), 12_000_000);
 
-        assertThatThrownBy(() -> routeOf("fifth", new Lease.Line("first", 2)).charge(2_000_000))
-                .isInstanceOf(ReadRefusal.class);
+        assertThatThrownBy(() -> routeOf("fifth", line(4, 2)).charge(2_000_000)).isInstanceOf(ReadRefusal.class);
     }
 
     @Test
@@ -55,21 +54,27 @@ class PermitsTest {
     }
 
     @Test
-    @KnownBug("NEW2265")
-    void aLineGetsNoNewAllowanceAtAnotherSite() {
-        routeOf("first", null).charge(10_000_000);
-        Query moved = Query.of("moved", 3600, List.of(Input.of(List.of("a"), 0.01, 1)));
-        var part = new Placement.Part(0, 1, "c", List.of("a", "c"), List.of("c"));
+    void theSitesOfOneReplacementShareWhatItsLineHasLeft() {
+        read(routeOf("first", null), 10_000_000);
+        Query split = Query.of("split", 3600, List.of(Input.of(List.of("a"), 0.01, 1)));
+        var parts = List.of(
+                new Placement.Part(0, 0.5, "b", List.of("a", "b"), List.of("b")),
+                new Placement.Part(0, 0.5, "c", List.of("a", "c"), List.of("c")));
+        Permit.Route atB = permits.issue(split, new Placement(parts, PLACEMENT.reserved(), 1), 0, line(1, 1), Map.of())
+                .choose(0, null)
+                .get(0);
 
-        Permit atC = new Permits("c", 1, 100_000)
-                .issue(
-                        moved,
-                        new Placement(List.of(part), PLACEMENT.reserved(), 1),
-                        0,
-                        new Lease.Line("first", 1),
-                        Map.of());
+        assertThatThrownBy(() -> atB.charge(2_000_000)).isInstanceOf(ReadRefusal.class);
+        atB.charge(1_250_000);
+    }
 
-        assertThatThrownBy(() -> atC.choose(0, null).get(0).charge(10_000_000)).isInstanceOf(ReadRefusal.class);
+    private static void read(Permit.Route route, int bytes) {
+        route.charge(bytes);
+        route.delivered(bytes);
+    }
+
+    private static Lease.Line line(int replacements, double billedUsd) {
+        return new Lease.Line("first", billedUsd, replacements, List.of("b"));
     }
 
     /** Of a query that declares 10 MB, for $1. */

@@ -266,6 +266,16 @@ final class ThreeRelays implements AutoCloseable {
         records.put(id, new QueryRecord(new Decision.Admission(id, placement, 0, 1), new Lease(Lease.State.HELD, 60)));
     }
 
+    /** Gives an admitted query a bill, all of it for its input. */
+    void bill(String id, double usd, Lease.@Nullable Line line) {
+        Placement free = ((Decision.Admission) records.get(id).decision()).placement();
+        List<Placement.Part> parts = free.parts().stream()
+                .map(part -> new Placement.Part(0, part.share(), part.site(), part.route(), List.of(part.site())))
+                .toList();
+        var admission = new Decision.Admission(id, new Placement(parts, free.reserved(), usd), 0, 1);
+        records.put(id, new QueryRecord(admission, new Lease(Lease.State.HELD, 60, List.of(), null, line)));
+    }
+
     void complete(String id) {
         records.put(id, new QueryRecord(records.get(id).decision(), new Lease(Lease.State.COMPLETED, 0)));
     }

@@ -8,6 +8,7 @@ import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Run;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Snapshot.ReplacedLease;
+import dev.tollgate.ledger.Transfer;
 import dev.tollgate.model.Footprint;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -153,7 +154,9 @@ public final class LiveLeases {
     /** In bytes. It errs high, since a line's leases share their names. */
     private long textsAndClaimsOf(ReplacedLease old) {
         HeldLease lease = old.lease();
+        Transfer.Line line = lease.transfer() == null ? null : lease.transfer().line();
         return Footprint.of(lease.id())
+                + Footprint.of(line == null ? null : line.sites())
                 + Footprint.of(lease.run() == null ? null : lease.run().tenant())
                 + Footprint.of(
                         lease.resumption() == null

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in every route through it. It fetches from the stop before, and serves the stop after. */
@@ -43,10 +44,11 @@ public final class Forwarder {
     private final Flows flows = new Flows();
     private final Neighbours neighbours;
     private final @Nullable SharedLinks links;
+    private final ToDoubleFunction<LineQuestion> lines;
 
     /** A worker's, which holds each flow to the rate in its route. */
     public Forwarder(Vertx vertx, @Nullable Tls tls, Supplier<NodeConfig> config, Origin origin, Limits limits) {
-        this(vertx, tls, config, origin, limits, null);
+        this(vertx, tls, config, origin, limits, null, question -> 0);
     }
 
     /** With {@code links}, the rate in a route is a floor, and the rest of each link is shared out. */
@@ -56,7 +58,9 @@ public final class Forwarder {
             Supplier<NodeConfig> config,
             Origin origin,
             Limits limits,
-            @Nullable SharedLinks links) {
+            @Nullable SharedLinks links,
+            ToDoubleFunction<LineQuestion> lines) {
+        this.lines = lines;
         this.links = links;
         this.vertx = vertx;
         this.tls = tls;
@@ -88,7 +92,13 @@ public final class Forwarder {
             if (links != null && report != null) {
                 links.hear(report);
             }
-            if (request.method().equals(HttpMethod.OPTIONS)) {
+            LineQuestion question = LineQuestion.of(request);
+            if (question != null) {
+                ask(question)
+                        .onComplete(
+                                usd -> LineQuestion.answer(request.response(), usd),
+                                fault -> ReadRefusal.send(fault, request.response()));
+            } else if (request.method().equals(HttpMethod.OPTIONS)) {
                 request.response().setStatusCode(204).end();
             } else {
                 forward(request, routeOf(request));
@@ -96,6 +106,12 @@ public final class Forwarder {
         } catch (ReadRefusal refusal) {
             ReadRefusal.send(refusal, request.response());
         }
+    }
+
+    public Future<Double> ask(LineQuestion question) {
+        return question.way().isEmpty()
+                ? Future.succeededFuture(lines.applyAsDouble(question))
+                : question.passOn(neighbours);
     }
 
     private void forward(HttpServerRequest request, ReadRoute route) {

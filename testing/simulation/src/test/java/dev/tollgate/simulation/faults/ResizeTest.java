@@ -52,6 +52,8 @@ class ResizeTest {
         var line = regions.renew(third).lease().line();
 
         assertThat(line.first()).isEqualTo(first);
+        assertThat(line.replacements()).isEqualTo(2);
+        assertThat(line.sites()).contains(home == 0 ? "na1" : "eu1").doesNotHaveDuplicates();
         assertThat(line.billedUsd()).isBetween(7.49, 7.53);
     }
 

@@ -1,0 +1,14 @@
+# NEW2320. What a line has read at a lost relay is not counted
+
+Status: open
+
+A model found it as what the fix of [NEW2265](bug-NEW2265-line-renews-its-allowance-elsewhere.md) leaves.
+
+A query reads ahead on spare bandwidth. Its relay is then lost, restarted or out of reach over the fewest links, and the query is moved. It reads again on its credit, which no budget sees.
+A relay also forgets a line once 20,000 other queries have ended there.
+
+**Cause.** Only that relay's memory has the count, as in [KN45](bug-KN45-restart-renews-an-allowance.md).
+
+**Tried.** Only argued. To refuse the reads until that relay answers would stop every query that leaves a lost site, and would not cover a restart. Relays would have to log their counts in the cell before they send, and they have no identity of their own there.
+
+**Expected failure.** `MovedLineTest.whatALineReadAtALostRelayStillCounts`.
