@@ -17,4 +17,4 @@ Agents went on showing its topology, and answered 503 to renewals of the other c
 
 **Cost.** An agent can take 10 s to notice that the forgotten cell is back.
 
-**What remains.** Relays keep the dead topology's link rates: [NEW2242](bug-NEW2242-relays-keep-a-dead-topology.md).
+**What it left.** Relays kept the dead topology's link rates: [NEW2242](bug-NEW2242-relays-keep-a-dead-topology.md).

@@ -16,4 +16,4 @@ The first fix left the jump at a fence in the first range, so after a restore a 
 
 **Tests.** `LostCellTest.noVersionOfTheTopologyIsUsedAgainAfterARestore`, `AmendmentTest.versionsJumpAtAFenceAfterARestoreToo`.
 
-**Cost.** Versions have eleven digits after a restore. It needs feature level 4, so a cell that was overridden under 0.4.0 jumps once as it is upgraded.
+**Cost.** Versions have eleven digits after a restore. It needs feature level 4, and [a shorter jump](bug-NEW2250-old-backup-reuses-versions.md) serves until then.

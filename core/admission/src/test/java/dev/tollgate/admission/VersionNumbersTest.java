@@ -14,7 +14,6 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
-import dev.tollgate.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -59,7 +58,6 @@ class VersionNumbersTest {
     }
 
     @Test
-    @KnownBug("NEW2250")
     void aRestoredBackupOfTheLastReleaseDoesNotGoOnFromItsVersion() {
         ClusterConfig old = new Amendment(FIRST, List.of()).raise(FeatureLevel.THREE);
         start(0, old);
@@ -67,7 +65,12 @@ class VersionNumbersTest {
 
         ask(0, new Request.Amend(TOPOLOGY.withAdmissionUsd(5.0), old.version()));
 
-        assertThat(versionAt(0)).as("the version after a restore").isNotEqualTo(old.version() + 1);
+        assertThat(versionAt(0)).as("the version after a restore").isGreaterThan(old.version() + 100_000);
+        assertThat(ask(0, new Request.Amend(TOPOLOGY.withAdmissionUsd(6.0), versionAt(0))))
+                .isInstanceOf(Answer.Synced.class);
+        assertThat(versionAt(1))
+                .as("the last release tells the author by the millions")
+                .isLessThan(1_000_000);
     }
 
     /** The last release cannot even read a raise that the ledger has refused. */

@@ -3,7 +3,6 @@ package dev.tollgate.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -246,15 +245,21 @@ class AmendmentTest {
     }
 
     @Test
-    @KnownBug("NEW2242")
-    void aSuccessorsVersionsPassThoseOfARestoreThatItNeverHeardOf() {
-        ClusterConfig founded = ClusterConfig.found(
-                new Topology(List.of(new Site("a", "eu", 1, 8), new Site("b", "us", 1, 8)), List.of()));
-        ClusterConfig restored = new Amendment(founded, List.of()).renumber(1, 7);
+    void belowLevelFourEachRestorePassesAllEarlierVersionsHoweverManyThereAre() {
+        ClusterConfig backup = ClusterConfig.found(new Topology(List.of(new Site("a", "eu", 1, 8)), List.of()))
+                .foundedAt(FeatureLevel.THREE);
+        long lost = backup.version();
 
-        ClusterConfig next =
-                new Amendment(founded, List.of(founded.cells().get(0).name())).edit(founded.topology());
+        for (int overrides = 1; overrides < 100; overrides++) {
+            assertThat(Amendment.predates(backup, 0, overrides)).isTrue();
+            ClusterConfig lowest = new Amendment(backup, List.of()).renumber(overrides, 0);
+            ClusterConfig highest = new Amendment(backup, List.of()).renumber(overrides, -1);
 
-        assertThat(next.version()).as("relays take only a higher version").isGreaterThan(restored.version());
+            assertThat(lowest.version()).isGreaterThan(lost);
+            assertThat(Amendment.predates(lowest, 0, overrides)).isFalse();
+            assertThat(Amendment.predates(highest, 0, overrides)).isFalse();
+            assertThat(Amendment.predates(highest, 0, overrides + 1)).isTrue();
+            lost = highest.version() + 5000;
+        }
     }
 }

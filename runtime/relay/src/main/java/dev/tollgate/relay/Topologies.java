@@ -25,7 +25,9 @@ final class Topologies {
     private final double scale;
     private volatile Estate estate;
     private volatile Map<String, Double> prices;
-    private volatile long version = Long.MIN_VALUE;
+
+    /** Only its place in the order of versions counts. */
+    private volatile LinkRates.Rate adopted = new LinkRates.Rate(0, 0);
 
     Topologies(Vertx vertx, Records records, Estate founding, LinkRates rates, double scale) {
         topology = new Poll(token ->
@@ -84,8 +86,10 @@ final class Topologies {
     }
 
     /** The feature level is left out, since a cluster's may be newer than its relays. */
-    private Estate adopt(TopologyView view) {
-        if (view.version() > version) {
+    Estate adopt(TopologyView view) {
+        Integer amender = view.latest() ? amenderOf(view) : null;
+        LinkRates.Rate offered = new LinkRates.Rate(view.version(), 0, amender);
+        if (offered.supersedes(adopted)) {
             estate = new Estate(new ClusterConfig(
                     view.version(),
                     view.topology(),
@@ -94,15 +98,22 @@ final class Topologies {
                     FeatureLevel.LATEST,
                     view.ownership(),
                     null));
-            version = view.version();
+            adopted = offered;
             prices = pricesIn(estate);
             for (String name : view.resources()) {
                 Resource resource = estate.resource(estate.resourceIndex(name));
                 if (resource.kind() == Resource.Kind.LINK) {
-                    rates.learn(name, new LinkRates.Rate(version, bytesPerS(resource.capacity(), scale)));
+                    rates.learn(
+                            name, new LinkRates.Rate(view.version(), bytesPerS(resource.capacity(), scale), amender));
                 }
             }
         }
         return estate;
+    }
+
+    private static int amenderOf(TopologyView view) {
+        return (int) view.cells().stream()
+                .takeWhile(cell -> view.fencedCells().contains(cell.name()))
+                .count();
     }
 }

@@ -17,7 +17,6 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
-import dev.tollgate.model.Capability;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
@@ -182,9 +181,11 @@ public final class AdminHandler {
 
     /** Whether the next numbers may have been used before a restore. The other cells may have been restored too. */
     private boolean hasForgottenVersions() {
-        return Amendment.predates(
-                        states.version(), states.cell(), context.outbox().overrides())
-                && states.estate().has(Capability.RENUMBERED_VERSIONS);
+        return states.estate().hasLevel(FeatureLevel.OLDEST)
+                && Amendment.predates(
+                        states.estate().charter(),
+                        states.cell(),
+                        context.outbox().overrides());
     }
 
     private void fence(String name, Consumer<Answer> reply) {

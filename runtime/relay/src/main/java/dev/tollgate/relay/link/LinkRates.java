@@ -1,15 +1,42 @@
 package dev.tollgate.relay.link;
 
+import dev.tollgate.model.Amendment;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The newest figures of each link that a relay has heard of, from the cluster or from other relays. Any thread may use it. */
 public final class LinkRates {
-    /** One direction's rate in one version of the topology. */
-    public record Rate(long version, double bytesPerS) {}
+    /**
+     * One direction's rate in one version of the topology. A fenced cell may have made higher versions than its successor
+     * ever heard of, so the successor's word comes first.
+     *
+     * @param amender the latest cell that is known to have had the version in force while it changed the topology. A relay
+     *     of 0.4.0 sends none.
+     */
+    public record Rate(
+            long version, double bytesPerS, @Nullable Integer amender) {
+        private static final Comparator<Rate> BY_AGE = Comparator.<Rate>comparingInt(
+                        rate -> Math.max(rate.author(), Objects.requireNonNullElse(rate.amender, 0)))
+                .thenComparingInt(Rate::author)
+                .thenComparingLong(Rate::version);
+
+        public Rate(long version, double bytesPerS) {
+            this(version, bytesPerS, null);
+        }
+
+        public boolean supersedes(Rate other) {
+            return BY_AGE.compare(this, other) > 0;
+        }
+
+        private int author() {
+            return Amendment.authorOf(version);
+        }
+    }
 
     private final Map<String, Rate> byLink = new ConcurrentHashMap<>();
     private final Map<String, Reserved> reservedByLink = new ConcurrentHashMap<>();
@@ -42,7 +69,7 @@ public final class LinkRates {
     }
 
     public void learn(String link, Rate rate) {
-        byLink.merge(link, rate, (known, told) -> told.version > known.version ? told : known);
+        byLink.merge(link, rate, (known, told) -> told.supersedes(known) ? told : known);
     }
 
     /** It is 0 until one is known. */
