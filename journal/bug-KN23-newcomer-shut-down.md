@@ -1,15 +1,17 @@
 # KN23. A newcomer on slow disks once ended with "Ratis has shut down"
 
-Status: open
+Status: fixed
 
 A cell grew to five on very slow disks, and the fifth replica ended. That run kept no log.
 
 **Found by** a model's reading of the journal, the manual and parts of the code.
 
-**Cause.** Not proved. [NEW411](bug-NEW411-newcomer-stops-after-an-install.md) fixed a cause that was inferred from Ratis's source, but eight growths without that fix did not repeat it, so another is not ruled out.
+**Cause.** Ratis shuts down a replica whose election timer fires while its voters do not name it. [NEW411](bug-NEW411-newcomer-stops-after-an-install.md) kept a pause of elections from ending too soon.
+But a pause could still begin too late, since it was left to the thread that also syncs the seal and the roster. Three events must be followed by one within a second:
+a leader's request starts a newcomer's timer, a new leader drops the entry that made it a voter, or it installs a checkpoint from before that entry.
 
-**Right.** The newcomer joins. No fix was tried.
+The second was shown on one real Ratis server. Which of them ended the first run cannot be known, and eleven more growths of a whole cell had not repeated it.
 
-**No expected failure.** It was seen once, and no way to repeat it is known. Three more growths from the crash-point tests, on four busy cores, did not show it.
+**Fix.** The thread that changes the voters, or starts the timer, pauses elections itself (`ElectionPause`). Only the end of a pause is left to the other thread.
 
-**A lead, from a reading.** `Growth` pauses a newcomer's elections from the thread that also syncs the seal and the roster. If a new leader drops the entry that made the newcomer a voter while a slow disk holds that thread up, Ratis's timer could fire first.
+**Test.** `AppendGateTest.aReplicaOutlivesItsElectionTimerAfterANewLeaderDropsItAsAVoter`.

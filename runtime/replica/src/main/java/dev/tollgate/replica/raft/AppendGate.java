@@ -11,6 +11,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendResult;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 
 /**
@@ -49,7 +50,7 @@ final class AppendGate {
         AppendEntriesRequestProto safe = committingOnlyWhatItProves(request);
         if (request.getEntriesCount() == 0) {
             // A heartbeat stores nothing, and its reply names no match index. But it may commit.
-            return log.exclusively(() -> server.appendEntriesAsync(safe));
+            return log.exclusively(() -> pass(safe, server));
         }
         if (request.getLeaderTerm() >= log.term()) {
             awaitRoom();
@@ -94,8 +95,9 @@ final class AppendGate {
     private CompletableFuture<AppendEntriesReplyProto> store(AppendEntriesRequestProto request, RaftServer server)
             throws IOException {
         Position before = log.last();
-        CompletableFuture<AppendEntriesReplyProto> reply =
-                log.replacing(firstReplaced(request), () -> server.appendEntriesAsync(request));
+        CompletableFuture<AppendEntriesReplyProto> reply = repeatsWhatPrecedesTheVoters(request)
+                ? confirmRepeat(request, server)
+                : log.replacing(firstReplaced(request), () -> pass(request, server));
         if (!log.last().equals(before)) {
             count(request);
         }
@@ -108,6 +110,43 @@ final class AppendGate {
                 lastReply.thenCompose(inTurn -> reply).thenCompose(given -> onceSynced(given, leaderTerm));
         lastReply = result.handle((given, fault) -> true);
         return result;
+    }
+
+    /** Any request may start a newcomer's election timer, and one with entries may change the voters. */
+    private CompletableFuture<AppendEntriesReplyProto> pass(AppendEntriesRequestProto request, RaftServer server)
+            throws IOException {
+        try {
+            return server.appendEntriesAsync(request);
+        } finally {
+            log.electionPause.beginUnlessAmong(log.voters());
+        }
+    }
+
+    /** Ratis forgets every change of voters from a request's first entry on, even one that stays in its log. */
+    private boolean repeatsWhatPrecedesTheVoters(AppendEntriesRequestProto request) {
+        Position last = RaftMessages.position(lastOf(request));
+        return last.index() < log.votersIndex() && last.equals(log.at(last.index()));
+    }
+
+    /** A heartbeat that follows the request's last entry proves as much as the request. */
+    private CompletableFuture<AppendEntriesReplyProto> confirmRepeat(
+            AppendEntriesRequestProto request, RaftServer server) throws IOException {
+        TermIndex last = lastOf(request);
+        AppendEntriesRequestProto heartbeat = request.toBuilder()
+                .clearEntries()
+                .setPreviousLog(last.toProto())
+                .build();
+        return pass(heartbeat, server).thenApply(given -> {
+            AppendEntriesReplyProto.Builder reply = given.toBuilder().setIsHearbeat(false);
+            if (given.getResult() == AppendResult.SUCCESS) {
+                reply.setMatchIndex(last.getIndex()).setNextIndex(last.getIndex() + 1);
+            }
+            return reply.build();
+        });
+    }
+
+    private static TermIndex lastOf(AppendEntriesRequestProto request) {
+        return TermIndex.valueOf(request.getEntries(request.getEntriesCount() - 1));
     }
 
     private long firstReplaced(AppendEntriesRequestProto request) {

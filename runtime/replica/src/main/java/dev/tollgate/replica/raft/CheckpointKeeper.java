@@ -135,7 +135,9 @@ final class CheckpointKeeper implements AutoCloseable {
                 ? whole
                 : whole.with(leadersVoters(notice).noLaterThan(position));
         // The notice has the leader's latest voters, which Ratis forgets again as it appends the entries before them.
-        LogEntryProto voters = StoredVoters.entry(requireNonNull(complete.voters()));
+        Voters named = requireNonNull(complete.voters());
+        LogEntryProto voters = StoredVoters.entry(named);
+        log.electionPause.beginUnlessAmong(named.current());
         InstallSnapshotRequestProto.Builder reaching = notice.toBuilder().clearLastRaftConfigurationLogEntryProto();
         // Ratis declines unless the notice names an entry beyond the one after its own checkpoint.
         reaching.getNotificationBuilder().getFirstAvailableTermIndexBuilder().setIndex(position.index() + 1);

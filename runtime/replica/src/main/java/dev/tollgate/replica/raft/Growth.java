@@ -8,7 +8,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.ClientId;
-import org.apache.ratis.protocol.LeaderElectionManagementRequest;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
@@ -36,7 +35,6 @@ final class Growth {
     private final LocalLog log;
     private final StatusPoller poller;
     private CompletableFuture<?> change = CompletableFuture.completedFuture(null);
-    private boolean electionsPaused;
     private int growingTo;
     private int looksWithoutFollower;
 
@@ -45,30 +43,12 @@ final class Growth {
         this.poller = poller;
     }
 
-    /**
-     * Ratis shuts down a replica whose election timer fires while its log does not make it a voter. One that is being fed
-     * can come to that at any moment, such as right after a slow install. An install ends the feeding before it changes the
-     * voters, so a pause lasts through it, and these are read in that order.
-     */
+    /** One that is being fed can cease to be a voter at any moment, such as right after a slow install. */
     void guardNonVoter(Members members, boolean beingFed) throws IOException {
-        boolean pause = beingFed
-                || (electionsPaused && !log.isSteady())
-                || !log.voters().contains(members.self());
-        if (pause != electionsPaused && log.running()) {
-            RaftServer.Division division = log.division();
-            RaftGroupMemberId self = division.getMemberId();
-            division.getRaftServer()
-                    .leaderElectionManagement(
-                            pause
-                                    ? LeaderElectionManagementRequest.newPause(
-                                            ClientId.randomId(), self.getPeerId(), self.getGroupId(), 0)
-                                    : LeaderElectionManagementRequest.newResume(
-                                            ClientId.randomId(), self.getPeerId(), self.getGroupId(), 0));
-            electionsPaused = pause;
-            if (!pause && division.getInfo().isCandidate()) {
-                // Its timer fired meanwhile, and no election began. Only a later term makes it a follower again.
-                log.saveTerm(log.term() + 1);
-            }
+        if (log.electionPause.review(members.self(), beingFed)
+                && log.division().getInfo().isCandidate()) {
+            // Its timer fired meanwhile, and no election began. Only a later term makes it a follower again.
+            log.saveTerm(log.term() + 1);
         }
     }
 

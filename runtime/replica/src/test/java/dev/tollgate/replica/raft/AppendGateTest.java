@@ -7,12 +7,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Identity;
+import dev.tollgate.replica.store.Voters;
 import java.io.IOException;
+import java.lang.reflect.Method;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -231,6 +235,62 @@ class AppendGateTest {
         assertThat(append(1, 1, last + 1, last).get().getResult()).isEqualTo(SUCCESS);
         syncs.release(MANY);
         assertThat(taken.get().getMatchIndex()).isEqualTo(last);
+    }
+
+    @Test
+    void aLateRepeatOfEarlierEntriesDoesNotUndoAChangeOfVoters() throws Exception {
+        syncs.release(MANY);
+        changeVoters(1, 6, "a", "b", "c", "d");
+
+        AppendEntriesReplyProto reply = append(1, 1, 4, 5).get();
+
+        assertThat(log.voters()).containsExactlyInAnyOrder("a", "b", "c", "d");
+        assertThat(log.last().index()).isEqualTo(6);
+        assertThat(reply.getResult()).isEqualTo(SUCCESS);
+        assertThat(reply.getIsHearbeat()).isFalse();
+        assertThat(List.of(reply.getMatchIndex(), reply.getNextIndex())).containsExactly(5L, 6L);
+    }
+
+    @Test
+    void aRepeatFromBeforeAChangeOfVotersWaitsForItsSync() throws Exception {
+        append(1, 1, 6, 6);
+        gate.append(namingVoters(1, 7, "a", "b", "c", "d"), server);
+
+        assertWaitsForSync(append(1, 1, 6, 6));
+    }
+
+    /** No other thread looks at the voters here, as none does while a slow disk holds up the replica's upkeep. */
+    @Test
+    void aReplicaOutlivesItsElectionTimerAfterANewLeaderDropsItAsAVoter() throws Exception {
+        syncs.release(MANY);
+        changeVoters(1, 6, "b", "c", "d");
+        changeVoters(1, 7, "a", "b", "c", "d");
+        new Growth(log, null).guardNonVoter(new Members("a", Map.of(), "a"), false);
+        append(2, 1, 7, 7).get();
+        assertThat(log.voters()).doesNotContain("a");
+
+        Method timerFires = log.division().getClass().getDeclaredMethod("changeToCandidate", boolean.class);
+        timerFires.setAccessible(true);
+        timerFires.invoke(log.division(), false);
+        Thread.sleep(500);
+
+        assertThat(log.division().getInfo().isAlive()).as("Ratis runs").isTrue();
+        assertThat(append(2, 2, 8, 8).get().getResult()).isEqualTo(SUCCESS);
+    }
+
+    private void changeVoters(long term, long index, String... voters) throws Exception {
+        gate.append(namingVoters(term, index, voters), server).get();
+    }
+
+    private static AppendEntriesRequestProto namingVoters(long term, long index, String... voters) {
+        return AppendEntriesRequestProto.newBuilder()
+                .setServerRequest(request(term).getServerRequest())
+                .setLeaderTerm(term)
+                .setLeaderCommit(-1)
+                .setPreviousLog(TermIndex.valueOf(term, index - 1).toProto())
+                .addEntries(StoredVoters.entry(new Voters(index, List.of(voters), List.of())).toBuilder()
+                        .setTerm(term))
+                .build();
     }
 
     private void assertWaitsForSync(Future<AppendEntriesReplyProto> reply) throws Exception {
