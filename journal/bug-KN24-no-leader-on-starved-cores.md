@@ -1,14 +1,26 @@
 # KN24. On starved cores, a sound cell of five can elect no leader for a minute
 
-Status: open
+Status: fixed
 
 In [the crash-point tests](crash-points.md) with five replicas on starved cores, 3 of 29 cells elected no leader within a minute, two of them before any crash. Six more did so in [a whole CI run](quick-ci.md).
 
 **Found by** a model's reading of the journal, the manual and parts of the code.
 
 **Cause.** Those runs kept no logs. Slow proxies between replicas have since shown two ways to it. Connections that were slow to open never got through, which is [fixed](bug-NEW2243-slow-handshakes-elect-nobody.md).
-And a cell whose replicas take 2 s to answer each other decides nothing. By a reading, three fixed times stand in its way: a poll's answer counts for 1.5 s, Ratis deposes a leader that has heard no majority for 1.6 s, and `CheckQuorum` does so after 2.5 s.
+And a cell whose replicas took 2 s to answer each other decided nothing. Three fixed times stood in its way: a poll's answer counted for 1.5 s, Ratis deposed a leader that had heard no majority for 1.6 s, and `CheckQuorum` did so after 2.5 s.
 
-**Left to try.** Let those grow with failed elections, as a vote's time does. Ratis reads its own once, at its start.
+**Fix.** Each of those is now at least three of the round trips that the polls measure, up to 12 s. A leader goes by its quickest majority, and a round trip is the lesser of two in a row, so one slow follower or one pause changes nothing.
+A poll has twice as long as the last one took. Letting the times grow with failed elections lost: these elections are won, and each resets that count.
 
-**Expected failure.** `SlowPollsTest.replicasThatTakeTwoSecondsToAnswerStillElectALeader`.
+Five replicas in one process, behind slow proxies, one run each:
+
+| round trip | founding and two decisions | failover and two decisions |
+| --- | --- | --- |
+| 1.4 s | 29 s | 12 s |
+| 2 s | 40 s | 17 s |
+| 2.8 s | 52 s | 28 s |
+| 4 s | 91 s, in three terms | 60 s, in four |
+
+**Test.** `SlowPollsTest.replicasThatTakeTwoSecondsToAnswerStillElectALeader`.
+
+**Cost.** Where a majority's round trip is above 0.8 s, a leader that cannot hear steps down later. One more private field of Ratis is set.

@@ -1,6 +1,5 @@
 package dev.tollgate.replica;
 
-import dev.tollgate.testing.KnownBug;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -20,7 +19,6 @@ class SlowPollsTest {
     }
 
     @Test
-    @KnownBug("KN24")
     void replicasThatTakeTwoSecondsToAnswerStillElectALeader() throws Exception {
         try (TestCell cell = new TestCell(root, 5, TestCell.PLAIN, 2000).startAll()) {
             cell.assertKeeps(cell.admit("first", 1));

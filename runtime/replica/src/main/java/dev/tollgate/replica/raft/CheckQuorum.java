@@ -3,6 +3,7 @@ package dev.tollgate.replica.raft;
 import dev.tollgate.transport.Monotonic;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.server.RaftServer;
@@ -17,35 +18,52 @@ final class CheckQuorum {
     private static final Logger LOG = LoggerFactory.getLogger(CheckQuorum.class);
 
     /** Longer than any election timeout, so that a slow spell costs no leader that its followers would have kept. */
-    private static final long SILENCE_MS = 2500;
+    static final long SILENCE_MS = 2500;
 
     private static final long PERIOD_MS = 500;
 
     private final LocalLog log;
+    private final StatusPoller poller;
     private final Solitude solitude = new Solitude();
 
-    CheckQuorum(LocalLog log) {
+    CheckQuorum(LocalLog log, StatusPoller poller) {
         this.log = log;
+        this.poller = poller;
     }
 
     /** Returns the next pause. */
     long step() throws IOException {
         RaftServer.Division division = log.division();
+        long patienceMs = patienceForMajorityMs(division.getId().toString());
+        RatisSettings.allowSilence(division, patienceMs);
+        long limitMs = Math.max(SILENCE_MS, patienceMs);
         if (division.getInfo().isLeader()
                 && solitude.hasLasted(
-                        division.getInfo().getCurrentTerm(), !hearsMajority(division), Monotonic.millis())) {
-            LOG.warn("Giving up the lead: most replicas of the cell have been silent for {} ms.", SILENCE_MS);
+                        division.getInfo().getCurrentTerm(),
+                        !hearsMajority(division, limitMs),
+                        Monotonic.millis(),
+                        limitMs)) {
+            LOG.warn("Giving up the lead: most replicas of the cell have been silent for {} ms.", limitMs);
             log.transferLeadership(null, SILENCE_MS);
         }
         return PERIOD_MS;
     }
 
+    /** Where even the quickest majority is slow to answer, a fixed limit would depose each leader before its first answers. */
+    private long patienceForMajorityMs(String self) {
+        List<Long> sorted = log.voters().stream()
+                .map(voter -> voter.equals(self) ? 0 : poller.patienceMs(voter))
+                .sorted()
+                .toList();
+        return sorted.isEmpty() ? 0 : sorted.get(sorted.size() / 2);
+    }
+
     /** The followers include a replica that is being added, and does not vote yet. */
-    private boolean hearsMajority(RaftServer.Division division) {
+    private boolean hearsMajority(RaftServer.Division division, long limitMs) {
         Set<String> heard = new HashSet<>(Set.of(division.getId().toString()));
         for (ServerRpcProto follower :
                 division.getInfo().getRoleInfoProto().getLeaderInfo().getFollowerInfoList()) {
-            if (follower.getLastRpcElapsedTimeMs() < SILENCE_MS) {
+            if (follower.getLastRpcElapsedTimeMs() < limitMs) {
                 heard.add(follower.getId().getId().toStringUtf8());
             }
         }
@@ -62,13 +80,13 @@ final class CheckQuorum {
          * It takes two looks, since the first may come right after a pause of this process. Silence counts from the term's
          * start at the earliest: Ratis starts a new leader's followers as silent for an election timeout already.
          */
-        boolean hasLasted(long term, boolean alone, long nowMs) {
+        boolean hasLasted(long term, boolean alone, long nowMs, long limitMs) {
             if (term != ledTerm) {
                 ledTerm = term;
                 ledSinceMs = nowMs;
             }
             boolean twice = alone && wasAlone;
-            wasAlone = alone && nowMs - ledSinceMs >= SILENCE_MS;
+            wasAlone = alone && nowMs - ledSinceMs >= limitMs;
             return twice && wasAlone;
         }
     }

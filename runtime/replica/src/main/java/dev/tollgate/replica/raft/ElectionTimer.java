@@ -28,7 +28,7 @@ final class ElectionTimer {
     /** How long a leader that is merely silent keeps its place. One that has died is replaced at once. */
     private static final long TIMEOUT_MS = 1100;
 
-    /** An older answer says too little about who would vote now. It allows for replicas a second apart. */
+    /** An older answer says too little about who would vote now. A slow replica's counts until its next is due. */
     private static final long ANSWER_LIFE_MS = 1500;
 
     /** How long each better-ranked replica is given to stand first, beyond the round trip to it. */
@@ -174,7 +174,7 @@ final class ElectionTimer {
             Poll poll = poller.latest(other);
             if (poll != null
                     && poll.askedAfter(sign.atNanos())
-                    && millis(now - poll.answeredNanos()) < ANSWER_LIFE_MS) {
+                    && millis(now - poll.answeredNanos()) < Math.max(ANSWER_LIFE_MS, poller.patienceMs(other))) {
                 polls.put(other, poll);
             }
         }
@@ -241,7 +241,7 @@ final class ElectionTimer {
             if (members.outranks(other, members.self())
                     && !other.equals(sign.leader())
                     && mightWin(other, members, polls, sign)) {
-                turnMs += TURN_MS + (poll == null ? 0 : millis(poll.answeredNanos() - poll.askedNanos()));
+                turnMs += TURN_MS + (poll == null ? 0 : poll.tookMs());
             }
         }
         return turnMs;

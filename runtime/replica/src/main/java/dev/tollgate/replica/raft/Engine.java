@@ -135,7 +135,7 @@ final class Engine implements Closeable {
         server.start();
         SafeTermStorage.install(log.division(), new TermFile(participant.data), listener::failed);
         keeper.start();
-        CheckQuorum checkQuorum = new CheckQuorum(log);
+        CheckQuorum checkQuorum = new CheckQuorum(log, participant.poller);
         watcher.execute(() -> repeat(() -> maintain(onStranger)));
         watcher.execute(() -> repeat(participant::watchLeader));
         watcher.execute(() -> repeat(() -> participant.ledgerCheck.step(participant.members())));

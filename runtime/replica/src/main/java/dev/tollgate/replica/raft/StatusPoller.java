@@ -33,6 +33,7 @@ final class StatusPoller implements AutoCloseable {
 
     private static final long FIRST_TIMEOUT_MS = 3000;
     private static final long LONGEST_TIMEOUT_MS = 12_000;
+    private static final long ROUND_TRIPS_PER_ANSWER = 3;
 
     /** The calls to another replica. Both may block for seconds. */
     interface Line {
@@ -55,6 +56,10 @@ final class StatusPoller implements AutoCloseable {
         boolean askedAfter(long nanos) {
             return askedNanos - nanos > 0;
         }
+
+        long tookMs() {
+            return TimeUnit.NANOSECONDS.toMillis(answeredNanos - askedNanos);
+        }
     }
 
     private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("raft-poll"));
@@ -62,6 +67,7 @@ final class StatusPoller implements AutoCloseable {
     private final Map<String, Poll> latest = new ConcurrentHashMap<>();
     private final Map<String, Long> reached = new ConcurrentHashMap<>();
     private final Map<String, Long> timeoutsMs = new ConcurrentHashMap<>();
+    private final Map<String, Long> roundTripsMs = new ConcurrentHashMap<>();
     private final Line line;
     private volatile long wantedNanos = System.nanoTime();
     private volatile long spellBeganNanos = wantedNanos;
@@ -99,6 +105,11 @@ final class StatusPoller implements AutoCloseable {
         return poll != null && poll.askedAfter(nanos) ? poll.status : null;
     }
 
+    /** How long an answer of that replica may take, by what its answers have taken. It allows for opening a connection. */
+    long patienceMs(String name) {
+        return Math.min(LONGEST_TIMEOUT_MS, ROUND_TRIPS_PER_ANSWER * roundTripsMs.getOrDefault(name, 0L));
+    }
+
     /** Whether that process was the last to answer under the name. */
     boolean reaches(String name, long incarnation) {
         Long known = reached.get(name);
@@ -127,7 +138,13 @@ final class StatusPoller implements AutoCloseable {
         try {
             PeerStatus status = line.ask(name, timeoutMs);
             reached.put(name, status.incarnation());
-            latest.put(name, new Poll(askedNanos, System.nanoTime(), status, null, false));
+            Poll poll = new Poll(askedNanos, System.nanoTime(), status, null, false);
+            Poll before = latest.put(name, poll);
+            allowTwice(name, poll.tookMs());
+            if (before != null && before.status != null) {
+                // The lesser of two, so that one pause of either process makes nobody slow.
+                roundTripsMs.put(name, Math.min(before.tookMs(), poll.tookMs()));
+            }
         } catch (IOException | RuntimeException fault) {
             Errors.reportIfFatal(fault);
             Status.Code code = Status.fromThrowable(fault).getCode();
@@ -139,7 +156,7 @@ final class StatusPoller implements AutoCloseable {
             }
             if (code == Status.Code.DEADLINE_EXCEEDED) {
                 // The next poll must open a connection too, so with no more time than this one it might never succeed.
-                timeoutsMs.put(name, Math.min(LONGEST_TIMEOUT_MS, 2 * timeoutMs));
+                allowTwice(name, timeoutMs);
             }
             // After a failure gRPC refuses calls for up to two minutes, though the peer may be back.
             if (code == Status.Code.UNAVAILABLE || code == Status.Code.DEADLINE_EXCEEDED) {
@@ -148,6 +165,10 @@ final class StatusPoller implements AutoCloseable {
         } finally {
             underWay.remove(name);
         }
+    }
+
+    private void allowTwice(String name, long tookMs) {
+        timeoutsMs.put(name, Math.max(FIRST_TIMEOUT_MS, Math.min(LONGEST_TIMEOUT_MS, 2 * tookMs)));
     }
 
     /** gRPC's own message is "io exception", whatever lies beneath. */

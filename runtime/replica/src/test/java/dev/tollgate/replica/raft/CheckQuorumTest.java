@@ -16,14 +16,14 @@ class CheckQuorumTest {
 
     @Test
     void aSettledLeaderGivesUpAtTheSecondLook() {
-        assertThat(solitude.hasLasted(1, false, 0)).isFalse();
+        assertThat(solitude.hasLasted(1, false, 0, CheckQuorum.SILENCE_MS)).isFalse();
         assertThat(givesUpAt(1, 10_000)).isEqualTo(10_500);
     }
 
     private long givesUpAt(long term, long aloneFromMs) {
         return LongStream.range(0, 100)
                 .map(look -> aloneFromMs + 500 * look)
-                .filter(nowMs -> solitude.hasLasted(term, true, nowMs))
+                .filter(nowMs -> solitude.hasLasted(term, true, nowMs, CheckQuorum.SILENCE_MS))
                 .findFirst()
                 .orElseThrow();
     }
