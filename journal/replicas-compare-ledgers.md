@@ -53,7 +53,7 @@ A follower that stores entries but cannot apply them no longer makes a majority 
 
 - If both sides have answered, as they could under 0.4.0, one side's answers are lost. The losing checkpoint is kept in `parted/`.
 - A follower forgets at a restart that it was overruled. And if a leader dies within seconds of parting from all its followers, they go on without it. It wins again on its return only if it holds more admissions.
-- Histories that differed before level 4, and left equal counts and equal live state, pass: [NEW2000](bug-NEW2000-old-histories-are-compared-by-count.md).
+- Histories that differed before level 4, and left equal counts and equal live state, pass until they have been read again: [NEW2000](bug-NEW2000-old-histories-are-compared-by-count.md).
 
 ## How it is checked
 

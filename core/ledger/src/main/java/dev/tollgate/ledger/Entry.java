@@ -39,6 +39,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Seen.class, name = "seen"),
     @JsonSubTypes.Type(value = Entry.WentBack.class, name = "went_back"),
     @JsonSubTypes.Type(value = Entry.StopLifted.class, name = "stop_lifted"),
+    @JsonSubTypes.Type(value = Entry.DigestOldEvents.class, name = "digest_old_events"),
     @JsonSubTypes.Type(value = Entry.Settle.class, name = "settle"),
     @JsonSubTypes.Type(value = Entry.Withhold.class, name = "withhold"),
     @JsonSubTypes.Type(value = Entry.Drained.class, name = "drained"),
@@ -189,6 +190,9 @@ public sealed interface Entry {
 
     /** A {@link WentBack} that was not certain is void: each cell that could have caused it has vouched for this log. */
     record StopLifted() implements Entry {}
+
+    /** Each replica adds up to that many more of its events from before feature level 4 to its ledger's digest. */
+    record DigestOldEvents(int count) implements Entry {}
 
     /** Every other cell that is not fenced has logged this many sites and resources. */
     record Settle(int sites, int resources) implements Entry {}

@@ -2,11 +2,20 @@ package dev.tollgate.ledger;
 
 import dev.tollgate.model.Event;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /** Where the ledger keeps its events for ever. {@link #find} follows from the admit, reject and release events. */
 public interface History extends Decisions {
     void append(Event event);
+
+    /**
+     * The next events of earlier batches. It may give fewer than it has. Only a ledger from before feature level 4 needs them, so
+     * another's history may give none.
+     */
+    default List<Event> events(long after, int limit) {
+        return List.of();
+    }
 
     /** When a query of an earlier batch was admitted. Only leases of release 0.2.0 need it, so a history that has none may not know. */
     default Optional<Instant> admittedAt(String id) {

@@ -11,12 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param seen by cell
  * @param wentBack another cell has seen this log further along, so it lacks what was once committed
  * @param stop set with {@code wentBack}, except in a checkpoint of release 0.3.0 or earlier
+ * @param undigestedEvents how many of the first events the digest of the history has yet to cover, once there is one
  */
 public record LogProgress(
         Lineage lineage,
         Map<Integer, Lineage.Mark> seen,
         boolean wentBack,
-        @Nullable Stop stop) {
+        @Nullable Stop stop,
+        long undigestedEvents) {
     /**
      * How things stood when the cell stopped, so that the check can be made again after any number of elections.
      *
@@ -26,7 +28,7 @@ public record LogProgress(
     public record Stop(Lineage lineage, List<Integer> fencedCells, boolean certain) {}
 
     static LogProgress from(long epoch, long batch) {
-        return new LogProgress(Lineage.from(epoch, batch), Map.of(), false, null);
+        return new LogProgress(Lineage.from(epoch, batch), Map.of(), false, null, 0);
     }
 
     /** Whether it has stopped on gossip that may have been meant for another cell. */
@@ -45,23 +47,27 @@ public record LogProgress(
     }
 
     LogProgress after(Batch batch) {
-        return new LogProgress(lineage.after(batch), seen, wentBack, stop);
+        return new LogProgress(lineage.after(batch), seen, wentBack, stop, undigestedEvents);
     }
 
     LogProgress having(Map<Integer, Lineage.Mark> marks) {
         Map<Integer, Lineage.Mark> all = new TreeMap<>(seen);
         all.putAll(marks);
-        return new LogProgress(lineage, all, wentBack, stop);
+        return new LogProgress(lineage, all, wentBack, stop, undigestedEvents);
     }
 
     /** A repeat keeps the first stop, since a later lineage would let the mark that caused it pass as too old. */
     LogProgress foundBehind(List<Integer> fencedCells, boolean certain) {
         return wentBack && !certain
                 ? this
-                : new LogProgress(lineage, seen, true, new Stop(lineage, fencedCells, certain));
+                : new LogProgress(lineage, seen, true, new Stop(lineage, fencedCells, certain), undigestedEvents);
+    }
+
+    LogProgress leavingUndigested(long events) {
+        return events == undigestedEvents ? this : new LogProgress(lineage, seen, wentBack, stop, events);
     }
 
     LogProgress resumed() {
-        return mayResume() ? new LogProgress(lineage, seen, false, null) : this;
+        return mayResume() ? new LogProgress(lineage, seen, false, null, undigestedEvents) : this;
     }
 }

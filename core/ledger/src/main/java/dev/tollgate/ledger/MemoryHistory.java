@@ -42,6 +42,11 @@ public final class MemoryHistory implements History {
                 .findFirst();
     }
 
+    @Override
+    public List<Event> events(long after, int limit) {
+        return events.stream().filter(event -> event.seq() > after).limit(limit).toList();
+    }
+
     public List<Event> events() {
         return Collections.unmodifiableList(events);
     }

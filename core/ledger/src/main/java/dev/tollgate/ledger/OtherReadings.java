@@ -95,7 +95,7 @@ public final class OtherReadings {
     }
 
     /** Call it just before the replica's own ledger applies the batch. */
-    public void apply(Batch batch, Decisions soFar) {
+    public void apply(Batch batch, History soFar) {
         entries += batch.entries().size();
         if (entries > MAX_ENTRIES) {
             settle();
@@ -132,14 +132,14 @@ public final class OtherReadings {
         final Ledger ledger;
         List<Outcome> outcomes = List.of();
         private MemoryHistory inBatch = new MemoryHistory();
-        private Decisions earlier = inBatch;
+        private History earlier = inBatch;
 
         Reading(Snapshot from) {
             this.from = from;
             ledger = new Ledger(from, this);
         }
 
-        void apply(Batch batch, Decisions soFar) {
+        void apply(Batch batch, History soFar) {
             earlier = soFar;
             inBatch = new MemoryHistory();
             Applied applied = ledger.apply(batch);
@@ -149,6 +149,11 @@ public final class OtherReadings {
         @Override
         public void append(Event event) {
             inBatch.append(event);
+        }
+
+        @Override
+        public List<Event> events(long after, int limit) {
+            return earlier.events(after, limit);
         }
 
         @Override

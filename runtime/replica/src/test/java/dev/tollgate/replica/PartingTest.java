@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Ledger;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import dev.tollgate.replica.store.CheckpointForgery;
 import dev.tollgate.replica.store.DataFolder;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -103,6 +108,50 @@ class PartingTest {
             cell.admit("after", 5);
             awaitRefill(cell, 1);
             cell.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aHistoryThatPartedUnderTheLastReleaseIsReplacedAfterTheUpgrade() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0)) {
+            cell.refound(config -> config.foundedAt(FeatureLevel.THREE));
+            cell.startAll().admit("q", 2);
+            cell.awaitAgreement();
+            int parted = (cell.leader() + 1) % 3;
+            recordEveryEndingAsCancelled(cell.get(parted));
+            cell.ask(new Request.Complete("q0", null, null));
+
+            cell.ask(new Request.RaiseFeatureLevel(FeatureLevel.LATEST));
+
+            // After an election, the parted replica may be the one that leads.
+            cell.mayPart.addAll(List.of(0, 1, 2));
+            TestCell.awaitTrue(() -> cell.mayPart.stream()
+                    .anyMatch(replica -> Files.exists(cell.folder(replica).resolve("parted"))));
+            TestCell.awaitTrue(() -> cell.mayPart.stream()
+                            .map(cell::get)
+                            .map(TestCell::history)
+                            .distinct()
+                            .count()
+                    == 1);
+            cell.awaitAgreement();
+            cell.assertKeeps(cell.admitted());
+        }
+    }
+
+    private static void recordEveryEndingAsCancelled(Replica replica) throws Exception {
+        Object writer = Internals.read(ledgerOf(replica), "events");
+        History history = (History) Internals.read(writer, "history");
+        InvocationHandler forger = (proxy, method, arguments) -> {
+            if (arguments[0] instanceof Event.Release release) {
+                arguments[0] =
+                        new Event.Release(release.seq(), release.time(), release.id(), Lease.State.CANCELLED, null);
+            }
+            return method.invoke(history, arguments);
+        };
+        Class<?>[] types = {History.class};
+        synchronized (Internals.division(replica).getStateMachine()) {
+            Internals.field(writer, "history")
+                    .set(writer, Proxy.newProxyInstance(History.class.getClassLoader(), types, forger));
         }
     }
 

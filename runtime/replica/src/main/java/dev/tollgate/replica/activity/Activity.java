@@ -125,6 +125,11 @@ public final class Activity implements History {
     }
 
     @Override
+    public List<Event> events(long after, int limit) {
+        return history.events(after, limit);
+    }
+
+    @Override
     public Optional<Instant> admittedAt(String id) {
         return history.admittedAt(id);
     }

@@ -174,6 +174,7 @@ public final class DiskHistory implements History, AutoCloseable {
      * Sees every batch that has ended, so it waits for the writer. Large events end the page early, so only an empty
      * one marks the end.
      */
+    @Override
     public List<Event> events(long after, int limit) {
         inTurn(open -> true).join();
         return use(open -> open.read(after, limit));

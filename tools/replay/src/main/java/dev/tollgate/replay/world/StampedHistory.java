@@ -2,10 +2,13 @@ package dev.tollgate.replay.world;
 
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.History;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Event;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,9 @@ final class StampedHistory implements History {
 
     private final Map<String, Version> latest = new HashMap<>();
     private final Consumer<Event> listener;
+
+    /** The ledger reads no others again, and a long replay could not keep them all. */
+    private final NavigableMap<Long, Event> beforeTheDigest = new TreeMap<>();
 
     StampedHistory(Consumer<Event> listener) {
         this.listener = listener;
@@ -33,7 +39,19 @@ final class StampedHistory implements History {
                 add(release.id(), event, new Decided(held.query(), held.decision(), release.cause()));
             }
         }
+        boolean beginsDigest = event instanceof Event.Amend amend
+                && Capability.DIGESTED_HISTORY.isIn(amend.charter().featureLevel());
+        if (!beginsDigest && event.seq() == beforeTheDigest.size() + 1) {
+            beforeTheDigest.put(event.seq(), event);
+        }
         listener.accept(event);
+    }
+
+    @Override
+    public List<Event> events(long after, int limit) {
+        return beforeTheDigest.tailMap(after, false).values().stream()
+                .limit(limit)
+                .toList();
     }
 
     @Override
@@ -48,6 +66,7 @@ final class StampedHistory implements History {
     }
 
     void forgetAfter(long seq) {
+        beforeTheDigest.tailMap(seq, false).clear();
         for (String id : List.copyOf(latest.keySet())) {
             latest.compute(id, (same, version) -> asOf(version, seq));
         }
