@@ -12,7 +12,7 @@ a return of the other's loan for its own, and admitted 160 of 100 cores.
 
 **Fix.** [Every message names its recipient](addressed-messages.md). A cell that was stopped by gossip without an address serves again once the others vouch for its log.
 
-**Not undone.** A loan's counter that stray gossip has already raised stays raised, since nothing tells it from a true return. And until the feature level has risen, a node of
+**Not undone.** A loan's counter that stray gossip has already raised stayed raised, until [NEW2341](bug-NEW2341-made-up-return-outlasts-the-upgrade.md). And until the feature level has risen, a node of
 release 0.3.0 can still send such gossip.
 
 **Tests.** `StrayMessagesTest`, `AddressingTest`, `StoppedCellTest`, and `PlantedBugsTest.aNodeThatTakesMessagesForOthers`.

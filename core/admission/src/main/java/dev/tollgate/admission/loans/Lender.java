@@ -163,6 +163,8 @@ final class Lender {
 
         long[] promised = new long[resources.length];
         long[] stranded = null;
+        long[] floats = allowances.clone();
+        long[] levels = standingLevels.clone();
         boolean anyStanding = false;
         List<Integer> holding = new ArrayList<>(0);
         List<Message.Sought> sought = new ArrayList<>(0);
@@ -177,7 +179,12 @@ final class Lender {
                 stranded = stranded == null ? new long[resources.length] : stranded;
                 stranded[resource.line] = resource.stranded();
             }
-            anyStanding |= standingLevels[resource.line] > 0;
+            if (loan.overcountsReturns(resource)) {
+                // It may keep nothing idle until its own counter has caught up.
+                floats[resource.line] = 0;
+                levels[resource.line] = 0;
+            }
+            anyStanding |= levels[resource.line] > 0;
             boolean itsHold = resource.ownerHolds() && resource.awaitedBy() == loan.peer.cell;
             if (itsHold) {
                 holding.add(resource.line);
@@ -194,9 +201,9 @@ final class Lender {
         return new Message.Offer(
                 lent,
                 usedByOthers,
-                allowances.clone(),
+                floats,
                 drainingLines(ledger),
-                anyStanding ? standingLevels.clone() : null,
+                anyStanding ? levels : null,
                 loan.grant(),
                 promised,
                 holding.isEmpty() ? null : holding,

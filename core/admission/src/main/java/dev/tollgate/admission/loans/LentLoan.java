@@ -111,6 +111,15 @@ final class LentLoan extends Loan {
         return demandFor(resource) != null;
     }
 
+    /**
+     * Whether this cell counts more as returned than the borrower says, with no write-off to explain it. Gossip of release
+     * 0.3.0 that was meant for another cell could do that.
+     */
+    boolean overcountsReturns(ResourceState resource) {
+        Message.Demand demand = demandFor(resource);
+        return demand != null && demand.returned()[resource.line] < returned(resource) && cover() == Cover.FRESH;
+    }
+
     /** All that a silent cell holds counts as needed, since none of it can be recalled. */
     long need(ResourceState resource) {
         Message.Demand demand = demandFor(resource);

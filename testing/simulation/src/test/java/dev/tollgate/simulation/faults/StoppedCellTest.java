@@ -15,12 +15,16 @@ import dev.tollgate.model.Recipient;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.replay.world.World;
+import dev.tollgate.simulation.invariants.NeverOverbooked;
 import dev.tollgate.testing.KnownBug;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cell that gossip of release 0.3.0 has stopped serves again if, and only if, its log is whole. */
 class StoppedCellTest {
@@ -132,6 +136,37 @@ class StoppedCellTest {
 
         assertThat(progressOf(EU).wentBack()).isTrue();
         assertThat(progressOf(EU).mayResume()).isFalse();
+    }
+
+    /** The checks of the loans' books are off, since the damage breaks them. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 5_000, 100_000})
+    void aReturnThatStrayGossipMadeUpIsMadeGoodWhileTheLoanIsInUse(long millicores) {
+        Regions damaged = new Regions(NeverOverbooked.class);
+        World its = damaged.stage.world;
+        int site = damaged.estate().resourceIndex("eu0");
+        int line = Arrays.binarySearch(damaged.estate().ownedBy(EU), site);
+        String id = damaged.admit(damaged.pinned(NA, "eu0", 100));
+        damaged.stage.runFor(2);
+        long madeUp = its.group(NA).books().loans().returned(site, NA) + millicores;
+        its.setTampering(new Tampering() {
+            @Override
+            public Message.Gossip said(Message.Gossip gossip) {
+                if (gossip.cell() == NA) {
+                    gossip.asBorrower().returned()[line] = madeUp;
+                }
+                return gossip;
+            }
+        });
+        damaged.stage.runFor(1);
+        assertThat(its.group(EU).books().loans().returned(site, NA)).isEqualTo(madeUp);
+
+        its.setTampering(Tampering.NONE);
+
+        assertThat(damaged.keeps(id, 5)).isTrue();
+        assertThat(its.group(NA).books().loans().outstanding(site, NA))
+                .as("what the borrower believes that it holds")
+                .isEqualTo(its.group(EU).books().loans().outstanding(site, NA));
     }
 
     private void stopByStrayGossip(Set<Integer> cells) {
