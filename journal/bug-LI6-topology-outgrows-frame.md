@@ -10,4 +10,4 @@ Found by a tester that was a model. 1,000 tenants with names of 1,000 characters
 
 **Test.** `AmendmentTest.aTopologyWhoseNamesNoNodeCouldHoldIsRefused`. Its case was run again on real processes, and holds.
 
-A cluster that has already committed such a configuration is not mended by this.
+A cluster that has already committed such a configuration is not mended by this, but by [KN42](bug-KN42-old-topology-outgrows-a-frame.md).

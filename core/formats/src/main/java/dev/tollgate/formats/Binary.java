@@ -33,6 +33,9 @@ public final class Binary {
     private static final ObjectWriter RUN_WRITER =
             MAPPER.writer().without(SerializationFeature.FLUSH_AFTER_WRITE_VALUE);
 
+    /** A small frame must not be able to fill the heap. */
+    private static final long MAX_UNPACKED_RUN_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
     private Binary() {}
 
     private static SimpleModule packed() {
@@ -80,11 +83,12 @@ public final class Binary {
         } catch (IOException fault) {
             throw new UncheckedIOException(fault);
         }
-        return bytes.toByteArray();
+        return Outsized.pack(bytes.toByteArray());
     }
 
     public static <T> List<T> decodeRun(byte[] bytes, Class<T> type) {
-        try (MappingIterator<T> run = MAPPER.readerFor(type).readValues(bytes)) {
+        byte[] plain = Outsized.unpack(bytes, MAX_UNPACKED_RUN_BYTES);
+        try (MappingIterator<T> run = MAPPER.readerFor(type).readValues(plain)) {
             return run.readAll();
         } catch (IOException fault) {
             throw new UncheckedIOException(fault);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Resource;
-import dev.tollgate.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class OutsizedTopologyTest {
     @Test
-    @KnownBug("KN42")
     void aConfigurationThatAnOldReleaseLetOutgrowAFrameStillReachesTheAgents(@TempDir Path folder) throws Exception {
         ClusterConfig first = Nodes.TWO_CELLS;
         List<String> resources = new ArrayList<>(first.resources());
