@@ -1,6 +1,6 @@
 # EN10. A seeded sample of a bucketed table picks other rows
 
-Status: open
+Status: fixed
 
 The sum of `spark.table("t").cache().sample(0.1, 3)` differs from plain Spark's on the same files. So does `TABLESAMPLE ... REPEATABLE` under a `GROUP BY` of the bucket's column.
 
@@ -14,4 +14,10 @@ The sum of `spark.table("t").cache().sample(0.1, 3)` differs from plain Spark's 
 But a tester that was a model showed worse: Spark drops a `repartition` or `CLUSTER BY` that the buckets satisfy, and nothing put it back, so `dropDuplicates` kept other rows. Sums of restricted shards could no longer be cached, either.
 The choice must be made before Spark plans, for each relation, and a plan does not say that it will become an RDD.
 
-**Expected failure.** `testing/bugs/run --scripts EN10` shows it.
+**Fix.** `Buckets` is a planner strategy, so it chooses before `EnsureRequirements` has relied on anything. A query gets plain Spark's whole plan if a sample, a random value or an unknown step lies above a bucketed scan, or if it is planned for a cache, an RDD or a checkpoint.
+Any other has its buckets switched off, as before. So have the sums of rows that may not reach the driver, unless the query samples.
+A filter on the bucket's column also changes plain Spark's partitions, so such a scan is read whole where those matter. [NEW2360](bug-NEW2360-late-sample-of-bucketed-sums.md) is the rest.
+
+**Cost.** Such a query reads its table whole at one site, and is refused if no site may have all of it.
+
+**Tests.** `BucketsTest`, and `Layouts` in `testing/spark/run leases`. On real processes, 26 more statements over three shards matched plain Spark, the undone fix's `dropDuplicates` among them.

@@ -5,7 +5,7 @@ Status: open
 A developer that was a model found it while fixing [NEW2055](bug-NEW2055-script-outlives-its-lease.md), of which it is the rest.
 
 **Cause.** `TaskWatch` counts only the time of the task's own thread, and kills only that thread's processes.
-A tester that was a model showed the same for PySpark's `rdd.pipe`, whose script is a child of the shared Python worker.
+The same held for [the processes of Python code](bug-NEW2362-python-script-outlives-its-lease.md).
 
 **Right.** What a task has started ends with its lease. Java does not say which task a thread works for: a pool that one task starts may serve others.
 

@@ -1,6 +1,6 @@
 # NEW2264. A task's own code, or `java.io`, can change one copy of a folder
 
-Status: open
+Status: fixed
 
 A developer that was a model found it while fixing [NEW2261](bug-NEW2261-direct-writes-change-one-copy.md), of which it is the rest.
 
@@ -8,4 +8,9 @@ A developer that was a model found it while fixing [NEW2261](bug-NEW2261-direct-
 
 **Right.** The change is refused. A read-only mount does that. A scan of another copy than the driver's notices the difference, and fails.
 
-**Expected failure.** `JobGateTest.fileContextDoesNotChangeOneOfSeveralCopies`.
+**Fix.** Each executor guards its file systems before its first task, and `FileContext`'s classes are guarded too. Hadoop is given the subclasses through its caches of constructors, which hold for every class loader.
+What passes no such class is [NEW2361](bug-NEW2361-java-io-changes-one-copy.md).
+
+**Cost.** Each change by a task resolves the folders' real paths.
+
+**Tests.** `JobGateTest.fileContextDoesNotChangeOneOfSeveralCopies`, and `Refusals` in `testing/spark/run safety`.

@@ -1,4 +1,4 @@
-"""EN10. A seeded sample of a cached, bucketed table picks other rows than in plain Spark.
+"""NEW2360. A seeded sample of a bucketed table's sums, if those have run before, picks other rows than in plain Spark.
 
 CONTROL=1 declares the same files without buckets.
 """
@@ -7,13 +7,14 @@ from rig.spark import Lake
 from rig.verdict import CONTROL, Verdict, main
 
 BUCKETS = "" if CONTROL else "CLUSTERED BY (k) INTO 4 BUCKETS"
-SAMPLE = 'return spark.table("t").cache().sample(0.1, 3).agg(sum("id"));'
+SAMPLE = """var sums = spark.table("t").groupBy("k").count(); sums.collect();
+    return sums.localCheckpoint().sample(0.3, 3).agg(sum("k"));"""
 
 
 def case() -> Verdict:
     with Lake({"home": ("home", ["fra"])}) as lake:
-        # Without this setting, the two would differ for their numbers of cores.
-        plain, placed = lake.open({"spark.sql.leafNodeDefaultParallelism": 6})
+        # Without these settings, the two would differ for their numbers of cores, and after any shuffle.
+        plain, placed = lake.open({"spark.sql.leafNodeDefaultParallelism": 6, "spark.sql.adaptive.enabled": "false"})
         plain.java(f"""spark.range(0, 4000, 1, 2).selectExpr("id", "id % 37 AS k")
             .write().bucketBy(4, "k").option("path", "{lake.root}/home/t").saveAsTable("made"); return 0;""")
         for driver in plain, placed:

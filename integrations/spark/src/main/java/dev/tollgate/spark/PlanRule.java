@@ -3,6 +3,7 @@ package dev.tollgate.spark;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Steps;
 import dev.tollgate.spark.run.Application;
+import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.run.PlacedExec;
 import dev.tollgate.spark.settings.Settings;
 import dev.tollgate.spark.write.DeltaWrite;
@@ -34,7 +35,7 @@ final class PlanRule extends Rule<SparkPlan> {
     @Override
     public SparkPlan apply(SparkPlan plan) {
         if (isCommand(plan)) {
-            return command(plan);
+            return ModelSave.keptOnRefusal(() -> command(plan));
         }
         if (plan instanceof UnionExec && Plans.children(plan).stream().allMatch(PlanRule::isCommand)) {
             throw new PlacementException("Tollgate admits each INSERT by itself, so a refusal of one could not undo"

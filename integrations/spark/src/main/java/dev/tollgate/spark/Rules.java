@@ -1,12 +1,15 @@
 package dev.tollgate.spark;
 
 import dev.tollgate.spark.plan.AllowList;
+import dev.tollgate.spark.plan.Buckets;
 import dev.tollgate.spark.plan.CheckedRelation;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Listing;
 import dev.tollgate.spark.plan.Summaries;
+import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.write.Destinations;
 import dev.tollgate.spark.write.DroppedTable;
+import dev.tollgate.spark.write.FileWrite;
 import dev.tollgate.spark.write.Recaching;
 import java.util.List;
 import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
@@ -26,8 +29,7 @@ final class Rules {
             "spark.databricks.delta.optimizeMetadataQuery.enabled",
             "spark.sql.adaptive.enabled",
             "spark.sql.optimizer.dynamicPartitionPruning.enabled",
-            "spark.sql.optimizer.runtime.bloomFilter.enabled",
-            "spark.sql.sources.bucketing.enabled");
+            "spark.sql.optimizer.runtime.bloomFilter.enabled");
 
     private Rules() {}
 
@@ -38,6 +40,7 @@ final class Rules {
             public LogicalPlan apply(LogicalPlan plan) {
                 switchOff(session);
                 Summaries.noteWritten(plan);
+                FileWrite.noteSort(plan);
                 return plan;
             }
         });
@@ -54,8 +57,10 @@ final class Rules {
         extensions.injectPreCBORule(session -> new Rule<LogicalPlan>() {
             @Override
             public LogicalPlan apply(LogicalPlan plan) {
-                AllowList.checkSources(plan);
-                return plan;
+                return ModelSave.keptOnRefusal(() -> {
+                    AllowList.checkSources(plan);
+                    return plan;
+                });
             }
 
             /** Any user may list rules to leave out, but not one with a comma in its name. */
@@ -70,6 +75,7 @@ final class Rules {
             CheckedRelation.putIn(plan, folders);
             return BoxedUnit.UNIT;
         });
+        extensions.injectPlannerStrategy(session -> new Buckets(session, folders));
         extensions.injectColumnar(session -> new ColumnarRule() {
             @Override
             public Rule<SparkPlan> preColumnarTransitions() {

@@ -85,6 +85,7 @@ class DeltaResidencyTest {
                 "REPLACE TABLE vault (id INT) USING delta",
                 "CREATE TABLE delta.`PATH` USING delta",
                 "CREATE TABLE twin LIKE vault",
+                "CREATE TABLE twin SHALLOW CLONE parquet.`PATH`",
                 "CREATE TABLE twin SHALLOW CLONE vault VERSION AS OF 0",
                 "SELECT * FROM spark_catalog.delta.`PATH`",
                 "SELECT * FROM delta.`PATH@v0`",

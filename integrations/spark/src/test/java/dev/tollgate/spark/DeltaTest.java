@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.settings.Settings;
 import dev.tollgate.spark.write.Destinations;
-import dev.tollgate.testing.KnownBug;
 import io.delta.sql.DeltaSparkSessionExtension;
 import io.delta.tables.DeltaTable;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;
@@ -113,17 +113,34 @@ class DeltaTest {
     }
 
     @Test
-    @KnownBug("NEW2262")
     void aParquetTableWithAnotherCopyCanBeCloned() throws Exception {
+        SparkPlan clone = cloneOf("copied/files");
+
+        assertThatCode(() -> destinations().check(clone)).doesNotThrowAnyException();
+    }
+
+    @Test
+    void aCloneIsRefusedIfDeltasTasksDidNotSeeAPartition() throws Exception {
+        plain.sql("SELECT id, id AS p FROM range(0, 2, 1, 1)")
+                .write()
+                .partitionBy("p")
+                .parquet(lake + "/copied/parts");
+        Path unmounted = Files.move(lake.resolve("copied/parts/p=1"), lake.resolve("unmounted"));
+        SparkPlan clone = cloneOf("copied/parts");
+        Files.move(unmounted, lake.resolve("copied/parts/p=1"));
+
+        assertThatThrownBy(() -> destinations().check(clone)).hasMessageContaining("The clone would lack");
+    }
+
+    private static SparkPlan cloneOf(String folder) throws Exception {
         var state = plain.sessionState();
         var command = state.sqlParser()
-                .parsePlan("CREATE TABLE delta.`" + lake + "/own/clone` SHALLOW CLONE parquet.`" + lake
-                        + "/copied/files`");
-        SparkPlan clone =
-                state.executePlan(command, CommandExecutionMode.SKIP()).executedPlan();
-        Destinations destinations =
-                new Destinations(plain, Settings.of(LocalSpark.settings(lake)).folders());
+                .parsePlan("CREATE TABLE delta.`" + lake + "/own/clone` SHALLOW CLONE parquet.`" + lake.resolve(folder)
+                        + "`");
+        return state.executePlan(command, CommandExecutionMode.SKIP()).executedPlan();
+    }
 
-        assertThatCode(() -> destinations.check(clone)).doesNotThrowAnyException();
+    private static Destinations destinations() {
+        return new Destinations(plain, Settings.of(LocalSpark.settings(lake)).folders());
     }
 }

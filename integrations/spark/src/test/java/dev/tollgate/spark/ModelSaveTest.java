@@ -2,15 +2,18 @@ package dev.tollgate.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tollgate.spark.files.JobGate;
 import dev.tollgate.spark.settings.Settings;
-import dev.tollgate.testing.KnownBug;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.ml.Pipeline;
 import org.apache.spark.ml.PipelineStage;
 import org.apache.spark.ml.feature.Tokenizer;
@@ -108,12 +111,35 @@ class ModelSaveTest {
     }
 
     @Test
-    @KnownBug("NEW2278")
-    void aLaterWriteOfAnyPythonWriterIsPartOfItsSave() throws IOException {
-        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
-        writeMetadata("new");
+    void aRefusalOfAnyLaterCallOfAPythonWriterLosesNeitherModel() throws IOException {
+        for (ThrowingCallable call : List.<ThrowingCallable>of(
+                () -> spark.range(1).write().json(model + "/data"),
+                () -> new Tokenizer().save(model + "/inner"),
+                () -> JavaSparkContext.fromSparkContext(spark.sparkContext())
+                        .parallelize(List.of(1))
+                        .saveAsTextFile(model + "/lines"),
+                () -> spark.range(1).write().json(model + "-beside"),
+                () -> spark.range(1).write().json(lake + "/copied/scores"),
+                () -> spark.range(1).count())) {
+            saveTheOldModel();
+            new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+            writeMetadata("new");
 
-        assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/data"));
+            Throwable refusal = catchThrowable(call);
+
+            File[] kept = model.toFile().listFiles(entry -> entry.getName().startsWith("_replaced"));
+            assertThat(kept).hasSize(1);
+            assertThat(refusal).hasStackTraceContaining("is kept in file:" + kept[0]);
+            assertThat(new File(kept[0], "metadata/part-0")).hasContent("old");
+            assertThat(model.resolve("metadata/part-0")).hasContent("new");
+        }
+    }
+
+    @Test
+    void aQueryBeforeAPythonWritersFirstWriteIsPartOfItsSave() {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+
+        assertRefusalLeaves("old", () -> spark.range(1).count());
     }
 
     private void writeMetadata(String text) throws IOException {

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.files.JobGate;
 import dev.tollgate.spark.settings.Settings;
-import dev.tollgate.testing.KnownBug;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterAll;
@@ -133,8 +134,29 @@ class ResidencyTest {
     }
 
     @Test
-    @KnownBug("NEW2274")
-    void aRestrictedFileIsNotAddedAsAnArtifact() {
-        assertThatThrownBy(() -> spark.addArtifact(file.toString(), "a.jar")).hasMessageContaining(REFUSAL);
+    void aRestrictedFileIsNotAddedAsAnArtifact() throws IOException {
+        for (SparkSession session : List.of(spark, spark, spark.newSession())) {
+            assertThatThrownBy(() -> session.addArtifact(file.toString(), "a.jar"))
+                    .hasMessageContaining(REFUSAL);
+        }
+        Path asLong = Files.writeString(lake.resolve("own/open.jar"), "Bob,11111\n");
+        spark.newSession().addArtifact(asLong.toString());
+    }
+
+    @Test
+    void aStrayFileHidesNoLinkedPartition() throws IOException {
+        Path table = lake.resolve("own/strays");
+        Files.createDirectories(table.resolve("y=0"));
+        Files.createDirectories(table.resolve("y=1"));
+        File[] years = table.toFile().listFiles();
+        Files.writeString(years[0].toPath().resolve("notes.txt"), "");
+        Files.createSymbolicLink(years[1].toPath().resolve("m=2"), Files.createDirectories(lake.resolve("copied/m")));
+
+        assertThatThrownBy(() -> spark.sql("SELECT 0 AS id, 1 AS y, 2 AS m")
+                        .write()
+                        .mode("append")
+                        .partitionBy("y", "m")
+                        .json(table.toString()))
+                .hasMessageContaining("is kept at [fra, sin]");
     }
 }

@@ -2,10 +2,15 @@ package dev.tollgate.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.spark.plan.Plans;
+import dev.tollgate.spark.run.PlacedExec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.CommandExecutionMode;
+import org.apache.spark.sql.execution.SortExec;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,6 +30,25 @@ class RulesTest {
                     .distinct();
             assertThat(origins.queryExecution().optimizedPlan().exists(LogicalRelation.class::isInstance))
                     .isTrue();
+        } finally {
+            spark.stop();
+        }
+    }
+
+    /** A write that joins its partitions sorts them again, outside the placed plan. */
+    @Test
+    void aSortThatTheWritersOwnReplacesKeepsThePartitions(@TempDir Path lake) throws Exception {
+        SparkSession spark = LocalSpark.withRules(lake, Map.of());
+        try {
+            spark.sql("CREATE TABLE t (v BIGINT, p BIGINT) USING csv PARTITIONED BY (p)");
+            var state = spark.sessionState();
+            var insert =
+                    state.sqlParser().parsePlan("INSERT INTO t SELECT -id v, id % 3 FROM range(0, 12, 1, 2) SORT BY v");
+
+            assertThat(Plans.nodes(state.executePlan(insert, CommandExecutionMode.SKIP())
+                            .executedPlan()))
+                    .anyMatch(PlacedExec.class::isInstance)
+                    .noneMatch(SortExec.class::isInstance);
         } finally {
             spark.stop();
         }

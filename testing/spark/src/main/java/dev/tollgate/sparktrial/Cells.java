@@ -20,6 +20,8 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
@@ -314,6 +316,17 @@ enum Cells {
             });
             spark.sql("INSERT INTO heavy VALUES (1, 1, 1, 'ant')");
             Failable.run(() -> Files.writeString(Path.of(stall), "written\n"));
+            return List.of();
+        }
+    },
+
+    DELETE_IN_A_TASK {
+        @Override
+        List<Row> run(SparkSession spark, String file) {
+            context(spark)
+                    .parallelize(List.of(file), 1)
+                    .foreach(name -> FileSystem.getLocal(new Configuration())
+                            .delete(new org.apache.hadoop.fs.Path(name), false));
             return List.of();
         }
     },

@@ -48,7 +48,34 @@ record Layouts(Trial trial, Analyst analyst) {
                     rowsByFile(analyst, query).equals(rowsByFile(trial.reference, query)),
                     "its files are not plain Spark's");
         }
+        sampleBuckets(sides);
         sides.forEach(side -> side.rows("RESET spark.sql.files.minPartitionNum"));
+    }
+
+    /** Each bucket has files at fra and at iad. */
+    private void sampleBuckets(List<Analyst> sides) {
+        Path root = trial.lake.root();
+        String buckets = " CLUSTERED BY (k) INTO 4 BUCKETS LOCATION '";
+        sides.forEach(side ->
+                side.rows("CREATE TABLE buckets (id BIGINT, k BIGINT, o STRING) USING parquet PARTITIONED BY (o)"
+                        + buckets + root.resolve("written/buckets") + "'"));
+        for (String folder : List.of("written", "customers")) {
+            Path shard = root.resolve(folder + "/_buckets/shard");
+            trial.reference.rows("CREATE TABLE buckets_" + folder + " USING parquet" + buckets + shard
+                    + "' AS SELECT id, id % 37 AS k FROM range(0, " + 500 * folder.length() + ", 1, 1)");
+            sides.forEach(side ->
+                    side.rows("ALTER TABLE buckets ADD PARTITION (o = '" + folder + "') LOCATION '" + shard + "'"));
+        }
+        for (String query : List.of(
+                "SELECT k, sum(id) FROM buckets TABLESAMPLE (10 PERCENT) REPEATABLE (3) GROUP BY k ORDER BY k",
+                Cells.SAMPLE_LATER.of("SELECT * FROM buckets"),
+                Cells.SAMPLE_LATER.of("SELECT * FROM buckets WHERE k = 5"),
+                Cells.SAMPLE_LATER.of("SELECT sum(id), k FROM buckets GROUP BY k"))) {
+            List<String> rows = analyst.rows(query);
+            System.out.println("== " + query + "\n   " + rows);
+            List<String> plain = trial.reference.rows(query);
+            trial.checks.that(rows.equals(plain), "plain Spark gives " + plain);
+        }
     }
 
     /** Spark promises no order after a shuffle. */

@@ -17,17 +17,19 @@ final class LeasedTask implements Serializable {
     private final byte[] task;
     private final String slots;
     private final Duration timeLeft;
+    private final HeldTaskSet.Preparation preparation;
 
-    private LeasedTask(byte[] task, String slots) {
+    private LeasedTask(byte[] task, String slots, HeldTaskSet.Preparation preparation) {
         this.task = task;
         this.slots = slots;
+        this.preparation = preparation;
         timeLeft = Slots.timeLeft(slots);
     }
 
-    static TaskDescription wrap(TaskDescription plain, String slots) {
+    static TaskDescription wrap(TaskDescription plain, String slots, HeldTaskSet.Preparation preparation) {
         ByteBuffer leased = serializer()
                 .serialize(
-                        new LeasedTask(JavaUtils.bufferToArray(plain.serializedTask()), slots),
+                        new LeasedTask(JavaUtils.bufferToArray(plain.serializedTask()), slots, preparation),
                         Scala.tag(LeasedTask.class));
         return new TaskDescription(
                 plain.taskId(),
@@ -44,6 +46,7 @@ final class LeasedTask implements Serializable {
     }
 
     private Object readResolve() {
+        preparation.run();
         Object own = serializer()
                 .deserialize(
                         ByteBuffer.wrap(task), Thread.currentThread().getContextClassLoader(), Scala.tag(Object.class));

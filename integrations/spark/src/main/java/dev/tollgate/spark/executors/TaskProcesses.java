@@ -5,18 +5,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.spark.SparkConf;
 
 /** The processes that one task's thread has started, as {@code TRANSFORM} and {@code pipe} do. Only Linux tells which those are. */
 final class TaskProcesses {
-    /** These serve other tasks too, and Spark itself ends a killed task's worker. */
-    private static final Pattern SHARED = Pattern.compile("pyspark\\.(daemon|worker)|SparkR/worker/daemon\\.R");
-
     private static final String OWN_COMMAND =
             ProcessHandle.current().info().commandLine().orElse("");
 
@@ -26,10 +24,18 @@ final class TaskProcesses {
     /** One whose parent has ended can no longer be found, so they are remembered. */
     private final Set<ProcessHandle> started = new HashSet<>();
 
-    private TaskProcesses() {}
+    /** What marks the commands of Python's and R's daemons, which serve other tasks too. */
+    private final List<String> daemons;
 
-    static TaskProcesses ofThisThread() {
-        return new TaskProcesses();
+    private TaskProcesses(List<String> daemons) {
+        this.daemons = daemons;
+    }
+
+    static TaskProcesses ofThisThread(SparkConf conf) {
+        return new TaskProcesses(List.of(
+                "-m " + conf.get("spark.python.daemon.module", "pyspark.daemon"),
+                "-m pyspark.daemon",
+                "SparkR/worker/daemon.R"));
     }
 
     void note() {
@@ -48,11 +54,11 @@ final class TaskProcesses {
     }
 
     /** While a process is being started, it has the command of this one or of Java's helper. */
-    private static boolean isTheTasksOwn(ProcessHandle child) {
+    private boolean isTheTasksOwn(ProcessHandle child) {
         return child.info()
                 .commandLine()
                 .filter(command -> !command.contains("jspawnhelper") && !command.equals(OWN_COMMAND))
-                .filter(SHARED.asPredicate().negate())
+                .filter(command -> daemons.stream().noneMatch(command::contains))
                 .isPresent();
     }
 

@@ -47,7 +47,10 @@ final class TaskWatch {
     private final class Running {
         private final Task<?> task;
         private final long thread = Thread.currentThread().getId();
-        private final TaskProcesses processes = TaskProcesses.ofThisThread();
+        private final TaskProcesses processes = TaskProcesses.ofThisThread(env.conf());
+        private final PythonWorkers python = new PythonWorkers(env);
+        private CompletableFuture<?> withPython = CompletableFuture.completedFuture(true);
+        private boolean pythonWasKilled;
         private long cpuNanosAtKill = -1;
 
         Running(Task<?> task) {
@@ -64,6 +67,19 @@ final class TaskWatch {
         void killProcessesIfKilled() {
             if (task.reasonIfKilled().isDefined()) {
                 processes.kill();
+                TaskContext context = task.context();
+                if (context != null && (!pythonWasKilled || withPython.isDone())) {
+                    pythonWasKilled = true;
+                    withPython = CompletableFuture.runAsync(() -> python.kill(context), Threads::start);
+                }
+            }
+        }
+
+        void noteProcesses() {
+            processes.note();
+            TaskContext context = task.context();
+            if (context != null && withPython.isDone()) {
+                withPython = CompletableFuture.runAsync(() -> python.note(context), Threads::start);
             }
         }
 
@@ -137,7 +153,7 @@ final class TaskWatch {
 
     private void noteProcesses() {
         synchronized (BY_SLOTS) {
-            tasks.forEach(running -> running.processes.note());
+            tasks.forEach(Running::noteProcesses);
         }
     }
 

@@ -3,6 +3,7 @@ package dev.tollgate.spark.files;
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.settings.Settings;
+import java.io.File;
 import java.net.URI;
 import java.util.List;
 import java.util.concurrent.ConcurrentHashMap;
@@ -74,6 +75,9 @@ record AddedFiles(SparkContext context, Settings settings) {
         Residency rows = settings.folders().residencyOfCopy(file);
         if (!rows.allowsAll(settings.sites().keySet())) {
             throw new PlacementException(rows + " Tollgate cannot follow them into a copy of " + file + ".");
+        }
+        if (Artifacts.isOneBeingAdded()) {
+            new Artifacts(settings, context.hadoopConfiguration()).check(new File(file.toUri()));
         }
     }
 }

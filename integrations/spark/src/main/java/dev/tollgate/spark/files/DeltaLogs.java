@@ -23,8 +23,9 @@ import scala.collection.immutable.Seq;
 record DeltaLogs(SparkSession session) {
     /** The paths of those that the step or its fields name. */
     Stream<String> namedBy(LogicalPlan step) {
-        // Delta's own commands look for a log whatever the catalog says of a table.
-        boolean anySource = AllowList.isDeltas(step);
+        // Delta's own commands look for a log whatever the catalog says of a table. A clone also reads a Parquet
+        // table's footers.
+        boolean anySource = AllowList.isDeltas(step) || step.nodeName().equals("CloneTableStatement");
         return Stream.concat(Stream.of(step), Scala.list(step.productIterator().toList()).stream())
                 .flatMap(part -> namedBy(part, anySource));
     }
@@ -67,7 +68,7 @@ record DeltaLogs(SparkSession session) {
         var catalog = session.sessionState().catalog();
         List<String> name = Scala.list(parts);
         String database = name.size() == 1 ? catalog.getCurrentDatabase() : name.get(name.size() - 2);
-        if (database.equalsIgnoreCase("delta") && parts.last().contains("/")) {
+        if ((anySource || database.equalsIgnoreCase("delta")) && parts.last().contains("/")) {
             return Stream.of(parts.last());
         }
         var identifier = new TableIdentifier(parts.last(), Option.apply(database));

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Folders;
-import dev.tollgate.spark.write.ModelSave;
+import dev.tollgate.spark.run.ModelSave;
+import dev.tollgate.spark.settings.Settings;
 import java.io.IOException;
-import java.lang.ref.WeakReference;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,15 +21,18 @@ import javassist.util.proxy.ProxyFactory;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.AbstractFileSystem;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
-import org.apache.spark.SparkContext;
+import org.apache.hadoop.util.ReflectionUtils;
+import org.apache.spark.SparkEnv;
+import org.apache.spark.deploy.SparkHadoopUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks what the driver changes through Hadoop's file systems, with no plan or job: users' own code does, and so does MLlib.
+ * Checks what the driver or a task changes through Hadoop's file systems, with no plan: users' own code does, and so does MLlib.
  * Callers cast a file system to its class, so Hadoop is given a subclass of each in place of a wrapper. No setting names those,
- * since executors have the same settings.
+ * since they are made as the process runs.
  */
 final class GuardedFileSystems {
     /** Each changes all the paths that it is given. An empty folder holds no rows, so it may be made or deleted. */
@@ -40,6 +45,8 @@ final class GuardedFileSystems {
             "concat",
             "truncate",
             "rename",
+            "createInternal",
+            "renameInternal",
             "delete",
             "setTimes",
             "moveFromLocalFile");
@@ -49,34 +56,37 @@ final class GuardedFileSystems {
     private static final Map<Class<?>, Class<?>> SUBCLASSES = new ConcurrentHashMap<>();
 
     /** The subclasses outlive an application, and the next one may lack the extension. */
-    private record Guard(SparkContext context, Folders folders) {}
+    private record Guard(SparkEnv env, Folders folders) {}
 
     private static volatile @Nullable Guard guard;
 
     private GuardedFileSystems() {}
 
+    /** Before each task. A local master's executor is the driver, which has its guard. */
+    static synchronized void addToExecutor() {
+        if (guard == null) {
+            SparkEnv env = SparkEnv.get();
+            addTo(
+                    env,
+                    SparkHadoopUtil.get().newConfiguration(env.conf()),
+                    Settings.of(env.conf()).folders());
+        }
+    }
+
     @SuppressWarnings("unchecked")
-    static void addTo(SparkContext context, Folders folders) {
-        guard = new Guard(context, folders);
-        Configuration conf = context.hadoopConfiguration();
+    static void addTo(SparkEnv env, Configuration conf, Folders folders) {
+        guard = new Guard(env, folders);
+        addToNamed(conf, "^fs\\.[^.]+\\.impl$", ReflectionUtils.class);
+        addToNamed(
+                conf,
+                "^fs\\.AbstractFileSystem\\.[^.]+\\.impl$",
+                AbstractFileSystem.class,
+                URI.class,
+                Configuration.class);
         // Hadoop loads its list at the first call.
         Failable.run(() -> FileSystem.getFileSystemClass("file", null));
         Map<String, Class<?>> byScheme = (Map<String, Class<?>>) staticField(FileSystem.class, "SERVICE_FILE_SYSTEMS");
         byScheme.replaceAll((scheme, plain) -> guarded(plain));
-
-        Map<ClassLoader, Map<String, WeakReference<Class<?>>>> byName =
-                (Map<ClassLoader, Map<String, WeakReference<Class<?>>>>)
-                        staticField(Configuration.class, "CACHE_CLASSES");
-        for (String name : conf.getValByRegex("^fs\\.[^.]+\\.impl$").values()) {
-            try {
-                Class<?> subclass = guarded(conf.getClassByName(name.trim()));
-                synchronized (byName) {
-                    requireNonNull(byName.get(conf.getClassLoader())).put(name.trim(), new WeakReference<>(subclass));
-                }
-            } catch (ClassNotFoundException | NoClassDefFoundError absent) {
-                // Hadoop's defaults name file systems that few installations have.
-            }
-        }
 
         // Whoever holds one of the old ones may go on using it, so they are not closed.
         Object cache = staticField(FileSystem.class, "CACHE");
@@ -84,6 +94,22 @@ final class GuardedFileSystems {
             ((Map<?, ?>) Failable.get(() -> FieldUtils.readField(cache, "map", true)))
                     .values()
                     .removeIf(files -> SUBCLASSES.containsKey(files.getClass()));
+        }
+    }
+
+    /** Each session and task looks a setting's class up with a loader of its own, but Hadoop keeps one constructor for the class. */
+    @SuppressWarnings("unchecked")
+    private static void addToNamed(Configuration conf, String settings, Class<?> maker, Class<?>... parameters) {
+        var constructors = (Map<Class<?>, Constructor<?>>) staticField(maker, "CONSTRUCTOR_CACHE");
+        for (String name : conf.getValByRegex(settings).values()) {
+            try {
+                Class<?> plain = conf.getClassByName(name.trim());
+                Constructor<?> subclass = guarded(plain).getDeclaredConstructor(parameters);
+                subclass.setAccessible(true);
+                constructors.put(plain, subclass);
+            } catch (ClassNotFoundException | NoSuchMethodException | NoClassDefFoundError absent) {
+                // Hadoop's defaults name file systems that few installations have.
+            }
         }
     }
 
@@ -104,13 +130,17 @@ final class GuardedFileSystems {
 
     private static Object call(Object files, Method method, Method plain, Object[] arguments) throws Throwable {
         Guard current = guard;
-        if (current != null && !current.context.isStopped()) {
+        if (current != null && !current.env.isStopped()) {
             List<Path> paths = Stream.of(arguments)
                     .filter(Path.class::isInstance)
                     .map(Path.class::cast)
                     .toList();
             for (Path path : paths.subList(method.getName().equals(COPY) ? paths.size() - 1 : 0, paths.size())) {
-                check(method, (FileSystem) files, path, current.folders);
+                if (files instanceof AbstractFileSystem ofContext) {
+                    current.folders.checkChange(ofContext.makeQualified(path));
+                } else {
+                    check(method, (FileSystem) files, path, current.folders);
+                }
             }
         }
         try {

@@ -2,8 +2,8 @@ package dev.tollgate.spark.files;
 
 import dev.tollgate.spark.executors.HeldTaskSet;
 import dev.tollgate.spark.plan.Folders;
+import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.settings.Settings;
-import dev.tollgate.spark.write.ModelSave;
 import java.util.Properties;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
@@ -37,8 +37,8 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
         if (!(scheduler.eventProcessLoop() instanceof JobGate)) {
             new AddedFiles(context, settings).watch();
             RddListings.addTo(context);
-            GuardedFileSystems.addTo(context, settings.folders());
-            HeldTaskSet.addTo(context);
+            GuardedFileSystems.addTo(context.env(), context.hadoopConfiguration(), settings.folders());
+            HeldTaskSet.addTo(context, GuardedFileSystems::addToExecutor);
             scheduler.setEventProcessLoop(new JobGate(scheduler, settings));
         }
     }
@@ -79,7 +79,7 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
                 () -> admit(job.finalRDD(), job.partitions().length, job.properties(), job.listener());
         return RddWrite.ofJob(job.func())
                 .map(write -> ModelSave.undoneOnRefusal(write.folder(), () -> admit(write, admission)))
-                .orElseGet(admission);
+                .orElseGet(() -> ModelSave.keptOnRefusal(admission));
     }
 
     private JobListener admit(RddWrite write, Supplier<JobListener> admission) {

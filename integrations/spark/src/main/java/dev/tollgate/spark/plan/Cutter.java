@@ -112,7 +112,7 @@ public final class Cutter {
             fragment.feed(shuffle.child(), shared(shuffle, below));
         } else if (step instanceof FileSourceScanExec) {
             Scan scan = scan(step);
-            scan.keepsPartitions |= need != Need.ROWS && fragment.kind != Kind.SPLIT;
+            scan.keepsPartitions |= Buckets.areReadBy(step) || (need != Need.ROWS && fragment.kind != Kind.SPLIT);
             if (!fragment.scans.contains(scan)) {
                 fragment.scans.add(scan);
             }
@@ -169,7 +169,7 @@ public final class Cutter {
     /** Whether it gives the same rows however its one scan is divided. */
     private boolean splits(SparkPlan step) {
         if (step instanceof FileSourceScanExec) {
-            return true;
+            return !Buckets.areReadBy(step);
         }
         SparkPlan streamed = streamedChild(step);
         return (Steps.runsOnEachShard(step) || isPartial(step))
@@ -182,13 +182,14 @@ public final class Cutter {
     /** For a step that splits: whether its pieces can be {@linkplain Interleaving put back} into plain Spark's partitions. */
     private static boolean goesRowByRow(SparkPlan step) {
         SparkPlan streamed = streamedChild(step);
-        return streamed == null || (Steps.goesRowByRow(step) && goesRowByRow(streamed));
+        return streamed == null ? !Buckets.areSkippedBy(step) : Steps.goesRowByRow(step) && goesRowByRow(streamed);
     }
 
     /** Whether it, or a step whose rows it streams, needs all of some table in one place. */
     private static boolean needsOneSite(SparkPlan step) {
         SparkPlan streamed = step instanceof Exchange ? null : streamedChild(step);
         return Steps.joinsLargeTables(step)
+                || Buckets.areReadBy(step)
                 || Steps.need(step) != Need.ROWS
                 || (streamed != null && needsOneSite(streamed));
     }

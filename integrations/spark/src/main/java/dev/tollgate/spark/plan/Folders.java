@@ -100,6 +100,10 @@ public record Folders(List<Folder> all, String home) {
         }
     }
 
+    public boolean hasCopyAbroad(Path table) {
+        return changedUnder(table).stream().anyMatch(this::isAbroad);
+    }
+
     /** Refuses to read a Delta log as plain files if its table has a stricter folder, whose least and greatest values it holds. */
     public void checkNoLogOfStricterRows(Path file) {
         Residency values = ofLoggedValues(file);

@@ -10,6 +10,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.commons.lang3.StringUtils;
+import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -112,9 +114,13 @@ public final class Scan {
         }
     }
 
+    static FileSourceScanExec planned(FileSourceScanExec step) {
+        return step.getTagValue(PLANNED).getOrElse(() -> step);
+    }
+
     /** As in Spark, a subquery's value only leaves out partitions of what was listed without it. */
     private static Iterator<PartitionDirectory> partitions(FileSourceScanExec step) {
-        FileSourceScanExec planned = step.getTagValue(PLANNED).getOrElse(() -> step);
+        FileSourceScanExec planned = planned(step);
         var listed = planned.selectedPartitions()
                 .filePartitionIterator()
                 .map(partition -> new PartitionDirectory(
@@ -161,7 +167,7 @@ public final class Scan {
 
     /** Spark's own scan, with more options. */
     public FileSourceScanExec readAll(Map<String, String> options) {
-        return read(files, options);
+        return read(files, options, true);
     }
 
     /** With the scan's options. */
@@ -189,6 +195,10 @@ public final class Scan {
     }
 
     FileSourceScanExec read(List<File> chosen, Map<String, String> more) {
+        return read(chosen, more, false);
+    }
+
+    private FileSourceScanExec read(List<File> chosen, Map<String, String> more, boolean knowsBuckets) {
         HadoopFsRelation whole = step.relation();
         scala.collection.immutable.Map<String, String> options = whole.options();
         for (Map.Entry<String, String> option : more.entrySet()) {
@@ -198,20 +208,26 @@ public final class Scan {
                 new Index(chosen, whole.partitionSchema()),
                 whole.partitionSchema(),
                 whole.dataSchema(),
-                Option.empty(),
+                knowsBuckets ? whole.bucketSpec() : Option.empty(),
                 whole.fileFormat(),
                 options,
                 whole.sparkSession());
-        return new FileSourceScanExec(
+        boolean byBucket = Buckets.areReadBy(step);
+        var scan = new FileSourceScanExec(
                 relation,
                 Option.empty(),
                 step.output(),
                 step.requiredSchema(),
                 step.partitionFilters(),
-                Option.empty(),
-                Option.empty(),
+                knowsBuckets ? step.optionalBucketSet() : Option.empty(),
+                step.optionalNumCoalescedBuckets(),
                 step.dataFilters(),
                 step.tableIdentifier(),
-                true);
+                !byBucket);
+        // A new scan asks the session, which may have turned buckets off since the plan came to rely on them.
+        if (byBucket && !scan.bucketedScan()) {
+            Failable.run(() -> FieldUtils.writeField(scan, "bucketedScan", true, true));
+        }
+        return scan;
     }
 }

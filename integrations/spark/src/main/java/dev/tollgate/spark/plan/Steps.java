@@ -158,7 +158,7 @@ public final class Steps {
 
     static void check(SparkPlan step) {
         boolean unknownSource = step instanceof FileSourceScanExec scan
-                ? scan.stream().isDefined() || scan.bucketedScan()
+                ? scan.stream().isDefined()
                 : step.children().isEmpty() && !isKnown(step);
         if (unknownSource) {
             throw unknownSource(step.nodeName());
@@ -175,8 +175,8 @@ public final class Steps {
     }
 
     static Need need(SparkPlan step) {
-        if (Scala.list(step.expressions()).stream().allMatch(Expression::deterministic)) {
-            return isKnown(step) && !(step instanceof SampleExec) ? Need.ROWS : Need.PARTITIONS;
+        if (!isRandom(step)) {
+            return isKnown(step) ? Need.ROWS : Need.PARTITIONS;
         }
         return Plans.expressions(step)
                         .anyMatch(expression -> expression instanceof InputFileName
@@ -184,6 +184,10 @@ public final class Steps {
                                 || expression instanceof InputFileBlockLength)
                 ? Need.FILE
                 : Need.PARTITIONS;
+    }
+
+    static boolean isRandom(SparkPlan step) {
+        return step instanceof SampleExec || !step.expressions().forall(Expression::deterministic);
     }
 
     /** Whether it would give the same rows if it ran again. An RDD is the application's own code. */

@@ -137,6 +137,10 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
 
     @Override
     public InternalRow[] executeTake(int limit) {
+        return ModelSave.keptOnRefusal(() -> take(limit));
+    }
+
+    private InternalRow[] take(int limit) {
         try (Statement statement = statement()) {
             Statement.Result result = statement.collect(value.plan, this::checkCollector);
             statement.application.checkResultSize(result.bytes());
@@ -189,15 +193,17 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
     }
 
     private <T> T run(Function<Statement, Statement.Result> make, BiFunction<Statement, Statement.Result, T> use) {
-        Statement statement = statement();
-        try {
-            T used = use.apply(statement, make.apply(statement));
-            statement.scratch.deleteAbroad();
-            return used;
-        } catch (Throwable fault) {
-            statement.close();
-            throw fault;
-        }
+        return ModelSave.keptOnRefusal(() -> {
+            Statement statement = statement();
+            try {
+                T used = use.apply(statement, make.apply(statement));
+                statement.scratch.deleteAbroad();
+                return used;
+            } catch (Throwable fault) {
+                statement.close();
+                throw fault;
+            }
+        });
     }
 
     /**

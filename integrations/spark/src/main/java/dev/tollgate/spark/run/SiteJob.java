@@ -23,6 +23,7 @@ import dev.tollgate.spark.rows.RowsExec;
 import dev.tollgate.spark.rows.SliceRdd;
 import dev.tollgate.spark.rows.TopRows;
 import dev.tollgate.spark.settings.Settings;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -186,7 +187,9 @@ final class SiteJob {
         List<Read> own =
                 reads.stream().filter(read -> read.shard().scan().is(step)).toList();
         if (own.isEmpty()) {
-            return RowsExec.of(step, RowFiles.rdd(context, List.of(), 0));
+            // A join counts on a partition for each bucket.
+            int partitions = step.outputPartitioning().numPartitions();
+            return RowsExec.of(step, RowFiles.rdd(context, Collections.nCopies(partitions, List.of()), 0));
         }
         Scan scan = own.get(0).shard().scan();
         if (scan.keepsPartitions()) {

@@ -59,6 +59,7 @@ public record Destinations(SparkSession session, Folders folders) {
         changes.described(command).forEach(this::checkDescribed);
         changes.converted(command).forEach(this::checkConverted);
         folders.checkVisible(changes.searched(command).map(path -> Plans.qualified(path, conf())), conf());
+        ParquetClone.of(command).ifPresent(clone -> checkCloned(clone, changes));
         if (command instanceof CreateTableAsSelectExec || command instanceof ReplaceTableAsSelectExec) {
             throw changesFirst(command.nodeName());
         } else if (command instanceof AtomicCreateTableAsSelectExec create) {
@@ -111,6 +112,17 @@ public record Destinations(SparkSession session, Folders folders) {
             new FileChanges(session.sessionState().catalog())
                     .foldersOf(Scala.list(table.multipartIdentifier()))
                     .forEach(this::checkConverted);
+        }
+    }
+
+    private void checkCloned(ParquetClone clone, FileChanges changes) {
+        List<Path> table = changes.foldersOf(clone.name())
+                .map(path -> Plans.qualified(path, conf()))
+                .toList();
+        if (table.stream().anyMatch(folders::hasCopyAbroad)) {
+            checkChanges(table.stream().filter(folder -> !residencyUnder(folder).allows(folders.home())));
+            folders.checkVisible(table.stream(), conf());
+            clone.checkList(table, conf());
         }
     }
 

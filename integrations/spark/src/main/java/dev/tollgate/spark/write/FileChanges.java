@@ -287,7 +287,7 @@ record FileChanges(SessionCatalog catalog) {
                     ? Stream.of(new Path(name.table()))
                     : table(name).flatMap(FileChanges::location);
         }
-        return field instanceof Product whole && !(field instanceof Seq)
+        return field instanceof Product whole && !(field instanceof Seq) && !ParquetClone.isSource(field)
                 ? Scala.list(whole.productIterator().toList()).stream().flatMap(this::named)
                 : Stream.empty();
     }

@@ -8,6 +8,7 @@ import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.rows.RowsExec;
 import dev.tollgate.spark.run.HomeLease;
+import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.run.PlacedExec;
 import dev.tollgate.spark.run.Statement;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.RebalancePartitions;
 import org.apache.spark.sql.catalyst.plans.logical.RepartitionOperation;
 import org.apache.spark.sql.catalyst.plans.logical.Sort;
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.execution.ExternalRDD;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.SortExec;
@@ -45,6 +47,14 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
         implements GuardedExec.Guard {
     private static final Logger LOG = LoggerFactory.getLogger(FileWrite.class);
     private static final Duration BETWEEN_ASKS = Duration.ofSeconds(5);
+    private static final TreeNodeTag<Boolean> SORTED = new TreeNodeTag<>("tollgate.sorted");
+
+    /** Before the plan is optimized, since Spark drops a query's sort in favor of the writer's own. */
+    public static void noteSort(LogicalPlan plan) {
+        if (plan instanceof InsertIntoHadoopFsRelationCommand && plan.exists(Sort.class::isInstance)) {
+            plan.setTagValue(SORTED, true);
+        }
+    }
 
     public static SparkPlan guarded(DataWritingCommandExec write, Destinations destinations) {
         FileWrite guard = new FileWrite((InsertIntoHadoopFsRelationCommand) write.cmd(), destinations);
@@ -108,7 +118,8 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
      * that admitted only after the command has deleted.
      */
     private boolean keepsLayout(SparkPlan plan) {
-        if (plan.outputOrdering().exists(key -> key.exists(PlanExpression.class::isInstance))) {
+        if (insert.getTagValue(SORTED).isDefined()
+                || plan.outputOrdering().exists(key -> key.exists(PlanExpression.class::isInstance))) {
             return true;
         }
         LogicalPlan query = insert.query() instanceof WriteFiles files ? files.child() : insert.query();

@@ -17,7 +17,7 @@ public final class PartitionLinks {
         List<File> level = Folder.normal(table).startsWith("file:")
                 ? List.of(new File(table.toUri().getPath()))
                 : List.of();
-        while (holdsPartitions(level)) {
+        while (!level.isEmpty()) {
             level = level.stream()
                     .flatMap(PartitionLinks::entries)
                     .filter(PartitionLinks::isPartition)
@@ -27,21 +27,8 @@ public final class PartitionLinks {
         return links;
     }
 
-    /** The first folder that has anything tells, so that the last level's files are not all listed. */
-    private static boolean holdsPartitions(List<File> level) {
-        for (File folder : level) {
-            List<File> entries = entries(folder).toList();
-            if (!entries.isEmpty()) {
-                return entries.stream().anyMatch(PartitionLinks::isPartition);
-            }
-        }
-        return false;
-    }
-
     private static Stream<File> entries(File folder) {
-        return Stream.ofNullable(folder.listFiles())
-                .flatMap(Stream::of)
-                .filter(entry -> isPartition(entry) || !entry.getName().matches("[._].*"));
+        return Stream.ofNullable(folder.listFiles()).flatMap(Stream::of);
     }
 
     private static boolean isPartition(File entry) {

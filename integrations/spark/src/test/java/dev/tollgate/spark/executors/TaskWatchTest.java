@@ -2,19 +2,26 @@ package dev.tollgate.spark.executors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.ports.Ports;
 import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.settings.Settings;
 import dev.tollgate.testing.KnownBug;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.apache.commons.lang3.StringUtils;
 import org.apache.spark.api.java.JavaFutureAction;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.api.python.PythonRDD;
+import org.apache.spark.api.python.SimplePythonFunction;
 import org.apache.spark.sql.SparkSession;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +47,7 @@ class TaskWatchTest {
         interrupted = new CountDownLatch(1);
         mayEnd = new CountDownLatch(1);
         spark = LocalSpark.start(warehouse);
-        HeldTaskSet.addTo(spark.sparkContext());
+        HeldTaskSet.addTo(spark.sparkContext(), () -> {});
     }
 
     @AfterEach
@@ -182,6 +189,57 @@ class TaskWatchTest {
                 Thread.sleep(10);
             }
         }
+    }
+
+    /** The daemon speaks as much of PySpark's protocol as it takes to be given a task. */
+    @Test
+    void aPythonWorkersScriptEndsWithItsLeaseAndItsDaemonLivesOn(@TempDir Path folder) throws Exception {
+        Files.writeString(folder.resolve("own_daemon.py"), """
+                import os, pathlib, socket, struct, subprocess, sys
+                server = socket.create_server(("127.0.0.1", int(os.environ["PORT"])))
+                os.write(1, struct.pack("!i", server.getsockname()[1]))
+                spark, _ = server.accept()
+                if os.fork() == 0:
+                    spark.sendall(struct.pack("!ii", os.getpid(), 2) + b"ok")
+                    script = subprocess.Popen(["sleep", "150"])
+                    draft = pathlib.Path(__file__).with_name("draft")
+                    draft.write_text(f"{os.getppid()} {script.pid}")
+                    draft.rename(draft.with_name("ids"))
+                    sys.exit(script.wait())
+                spark.close()
+                sys.stdin.buffer.read()
+                """);
+        spark.sparkContext().conf().set("spark.python.daemon.module", "own_daemon");
+        var environment = new HashMap<>(Map.of("PYTHONPATH", folder.toString(), "PORT", "" + Ports.free()));
+        var function = new SimplePythonFunction(new byte[0], environment, List.of(), "python3", "3", List.of(), null);
+        var rows = JavaSparkContext.fromSparkContext(spark.sparkContext()).parallelize(List.of("row"), 1);
+        Path ids = folder.resolve("ids");
+        try (Slots slots = slots(() -> began.getCount() > 0 ? Duration.ofHours(1) : Duration.ZERO)) {
+            var unused = slots.during(
+                    spark.sparkContext(),
+                    () -> new PythonRDD(rows.rdd(), function, false, false)
+                            .asJavaRDD()
+                            .countAsync());
+            while (!Files.exists(ids)) {
+                Thread.sleep(10);
+            }
+            String[] daemonAndScript = StringUtils.split(Files.readString(ids));
+
+            began.countDown();
+
+            while (isRunning(daemonAndScript[1])) {
+                Thread.sleep(10);
+            }
+            slots.close();
+            slots.awaitLastTask();
+            assertThat(isRunning(daemonAndScript[0])).as("the daemon runs").isTrue();
+        }
+    }
+
+    private static boolean isRunning(String id) {
+        return ProcessHandle.of(Long.parseLong(id))
+                .flatMap(process -> process.info().command())
+                .isPresent();
     }
 
     @Test

@@ -15,6 +15,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.PathFilter;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
@@ -222,12 +223,29 @@ class JobGateTest {
     }
 
     @Test
-    @KnownBug("NEW2264")
     void fileContextDoesNotChangeOneOfSeveralCopies() throws IOException {
         var file = new org.apache.hadoop.fs.Path(
                 Files.writeString(copied.resolve("file"), "row").toString());
 
-        assertThatThrownBy(() -> FileContext.getLocalFSFileContext().delete(file, false))
+        var own = new org.apache.hadoop.fs.Path(Files.createDirectories(lake.resolve("own")) + "/by-context");
+        FileContext files = FileContext.getLocalFSFileContext();
+        files.util().copy(file, own);
+
+        for (ThrowingCallable change : List.<ThrowingCallable>of(
+                () -> files.delete(file, false),
+                () -> files.rename(own, file.suffix("2")),
+                () -> files.rename(own, file, Options.Rename.OVERWRITE),
+                () -> files.util().copy(own, file.suffix("2")))) {
+            assertThatThrownBy(change).hasMessageContaining("is kept at [fra, sin]");
+        }
+
+        assertThat(copied.toFile().list()).containsExactly("file");
+    }
+
+    @Test
+    @KnownBug("NEW2361")
+    void javasOwnCallsDoNotChangeOneOfSeveralCopies() {
+        assertThatThrownBy(() -> Files.writeString(copied.resolve("file"), "row"))
                 .hasMessageContaining("is kept at [fra, sin]");
     }
 }

@@ -6,20 +6,17 @@ import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.run.PlacedExec;
-import dev.tollgate.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.execution.CommandExecutionMode;
-import org.apache.spark.sql.execution.SortExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.command.DataWritingCommandExec;
 import org.apache.spark.sql.execution.datasources.InsertIntoHadoopFsRelationCommand;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,17 +74,6 @@ class FileWriteTest {
         assertThat(Plans.nodes(write).filter(step -> !(step instanceof PlacedExec)))
                 .allMatch(step -> step.subqueries().isEmpty());
         assertThat(queryOf(write).subqueriesAll().isEmpty()).isFalse();
-    }
-
-    /** A write that joins its partitions sorts them again, outside the placed plan. */
-    @Test
-    @KnownBug("NEW2279")
-    void aSortThatTheWritersOwnReplacesKeepsThePartitions() {
-        spark.sql("DROP TABLE IF EXISTS t");
-        spark.sql("CREATE TABLE t (v BIGINT, p BIGINT) USING csv PARTITIONED BY (p)");
-
-        assertThat(Plans.nodes(placed("INSERT INTO t SELECT -id v, id % 3 FROM range(0, 12, 1, 2) SORT BY v")))
-                .noneMatch(SortExec.class::isInstance);
     }
 
     private static void writeInOneTask(String sql) {

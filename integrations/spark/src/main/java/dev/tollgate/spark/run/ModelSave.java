@@ -1,4 +1,4 @@
-package dev.tollgate.spark.write;
+package dev.tollgate.spark.run;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.function.Supplier;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -21,16 +22,20 @@ import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.util.Utils;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Undoes the save of an MLlib model if one of its writes is refused. MLlib deletes the old model first, and then makes a write
  * for each part. Nothing marks the end of a save, so the copy of the old model is kept on the driver's own disk, until the
  * thread's next write elsewhere or the application's end.
  *
- * @param backup it has a folder of the model's name, unless there was none before
- * @param fromPython whether PySpark makes the calls for the parts, so that the stack does not show them to be one save
+ * <p>A user's own Python writer has parts that nothing names, so what follows it may or may not belong to the save. Neither model
+ * may be lost then. A write into the model's folder waits for room, and any other refusal leaves both models in that folder.
  */
-public record ModelSave(FileSystem files, Path model, File backup, boolean fromPython) {
+public final class ModelSave {
+    /** Spark's readers skip such a name, and the next overwrite deletes it. */
+    private static final String OLD_MODEL = "_replaced";
+
     /** MLlib is not on every class path. */
     private static final String WRITER = "org.apache.spark.ml.util.MLWriter";
 
@@ -50,6 +55,35 @@ public record ModelSave(FileSystem files, Path model, File backup, boolean fromP
 
     private static final ThreadLocal<ModelSave> LAST = new ThreadLocal<>();
 
+    /** What a query of the saving thread is to the save. */
+    private enum Role {
+        PART,
+        LIKELY_PART,
+        OTHER
+    }
+
+    private final FileSystem files;
+    private final Path model;
+
+    /** It has a folder of the model's name, unless there was none before. */
+    private final File backup =
+            Utils.createTempDir(Utils.getLocalDir(SparkEnv.get().conf()), "model");
+
+    /** Whether PySpark makes the calls for the parts, so that the stack does not show them to be one save. */
+    private final boolean fromPython;
+
+    private @Nullable Role running;
+    private boolean hasWritten;
+
+    /** Whether the model that is being saved within this one is known to belong to it. */
+    private boolean innerIsPart = true;
+
+    private ModelSave(FileSystem files, Path model, boolean fromPython) {
+        this.files = files;
+        this.model = model;
+        this.fromPython = fromPython;
+    }
+
     /** A save, and that of each model within it, begins by asking whether its folder exists. */
     public static void beforeAnyLookAt(FileSystem files, Path path, Folders folders) {
         if (!isAskedByMllib()) {
@@ -57,14 +91,10 @@ public record ModelSave(FileSystem files, Path model, File backup, boolean fromP
         }
         long writers = writersOnStack();
         ModelSave last = LAST.get();
-        if (last == null || !last.hasPart(path, writers > 1)) {
+        if (last == null || !last.goesOnWith(path, writers > 1)) {
             forget();
             folders.checkWrite(path, Residency.ANYWHERE);
-            ModelSave save = new ModelSave(
-                    files,
-                    path,
-                    Utils.createTempDir(Utils.getLocalDir(SparkEnv.get().conf()), "model"),
-                    writers == 0);
+            ModelSave save = new ModelSave(files, path, writers == 0);
             save.copyOldModel();
             LAST.set(save);
         }
@@ -73,25 +103,78 @@ public record ModelSave(FileSystem files, Path model, File backup, boolean fromP
     /** Runs a write to that folder. */
     public static <T> T undoneOnRefusal(Path folder, Supplier<T> write) {
         ModelSave save = LAST.get();
-        if (save == null || !save.hasPart(folder, writersOnStack() > 0)) {
-            forget();
+        if (save == null) {
             return write.get();
         }
+        Role role = save.hasPart(folder, writersOnStack() > 0)
+                ? Role.PART
+                : save.mayHavePart(folder) ? Role.LIKELY_PART : Role.OTHER;
+        T result = save.run(role, write);
+        save.hasWritten = true;
+        if (role == Role.OTHER) {
+            forget();
+        }
+        return result;
+    }
+
+    /** Runs anything else that can be refused, since a Python writer may make any query between its writes. */
+    public static <T> T keptOnRefusal(Supplier<T> query) {
+        ModelSave save = LAST.get();
+        return save == null
+                ? query.get()
+                : save.run(writersOnStack() > 0 && !save.fromPython ? Role.PART : Role.OTHER, query);
+    }
+
+    /** Whether this thread's query must wait for room, since a refusal could leave half a model. */
+    static boolean cannotBeUndone() {
+        ModelSave save = LAST.get();
+        return save != null && save.running == Role.LIKELY_PART;
+    }
+
+    /** A query within another has the outer one's role. */
+    private <T> T run(Role role, Supplier<T> query) {
+        if (running != null) {
+            return query.get();
+        }
+        running = role;
         try {
-            return write.get();
+            return query.get();
         } catch (Exception fault) {
             if (ExceptionUtils.indexOfType(fault, PlacementException.class) >= 0) {
-                save.undo(fault);
+                afterRefusal(role, fault);
             }
             throw fault;
+        } finally {
+            running = null;
         }
+    }
+
+    /** False for the save of a model that needs a copy of its own. */
+    private boolean goesOnWith(Path inner, boolean withinWriter) {
+        innerIsPart = hasPart(inner, withinWriter);
+        return innerIsPart || (mayHavePart(inner) && !exists(inner));
+    }
+
+    private boolean mayHavePart(Path folder) {
+        String path = Folder.normal(folder);
+        String root = Folder.normal(model);
+        return fromPython
+                && path.startsWith(root)
+                && (hasUnknownParts()
+                        || isPythonsPart(StringUtils.substringBefore(path.substring(root.length()), "/")));
+    }
+
+    private boolean hasUnknownParts() {
+        Path metadata = new Path(model, "metadata");
+        return fromPython
+                && !(exists(metadata) && Failable.get(() -> textOf(metadata)).contains("\"class\":\"pyspark.ml."));
     }
 
     private boolean hasPart(Path folder, boolean withinWriter) {
         String path = Folder.normal(folder);
         String root = Folder.normal(model);
         return path.startsWith(root)
-                && (withinWriter
+                && ((withinWriter && innerIsPart)
                         || (fromPython
                                 && !exists(folder)
                                 && isPythonsPart(StringUtils.substringBefore(path.substring(root.length()), "/"))));
@@ -133,16 +216,22 @@ public record ModelSave(FileSystem files, Path model, File backup, boolean fromP
     }
 
     /** An interrupt may be why the write failed. */
-    private void undo(Exception refusal) {
-        LAST.remove();
+    private void afterRefusal(Role role, Exception refusal) {
         boolean interrupted = Thread.interrupted();
         try {
-            files.delete(model, true);
-            if (oldModel().exists()) {
-                FileUtil.copy(oldModel(), files, model, false, files.getConf());
+            if (role == Role.PART || (fromPython && !hasWritten && !exists(model))) {
+                files.delete(model, true);
+                putOldModelAt(model);
+            } else if (oldModel().exists() && exists(model) && (role == Role.LIKELY_PART || hasUnknownParts())) {
+                Path kept = new Path(model, OLD_MODEL + "-" + UUID.randomUUID());
+                putOldModelAt(kept);
+                throw new PlacementException(
+                        refusal.getMessage() + " If this was part of the save of " + model
+                                + ", that model is incomplete. The one that it replaces is kept in " + kept + ".",
+                        refusal);
             }
-            FileUtil.fullyDelete(backup);
         } catch (IOException fault) {
+            LAST.remove();
             throw new PlacementException(
                     refusal.getMessage() + " The old model could not be put back. Until the application ends, it is in "
                             + oldModel() + ". " + fault,
@@ -152,6 +241,13 @@ public record ModelSave(FileSystem files, Path model, File backup, boolean fromP
                 Thread.currentThread().interrupt();
             }
         }
+    }
+
+    private void putOldModelAt(Path folder) throws IOException {
+        if (oldModel().exists()) {
+            FileUtil.copy(oldModel(), files, folder, false, files.getConf());
+        }
+        forget();
     }
 
     private File oldModel() {

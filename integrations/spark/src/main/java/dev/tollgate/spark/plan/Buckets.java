@@ -1,0 +1,129 @@
+package dev.tollgate.spark.plan;
+
+import dev.tollgate.spark.plan.Steps.Need;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.ReturnAnswer;
+import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
+import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.SparkStrategy;
+import org.apache.spark.sql.execution.command.DataWritingCommandExec;
+import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
+import org.apache.spark.sql.execution.datasources.LogicalRelation;
+import org.apache.spark.sql.execution.datasources.WriteFilesExec;
+import org.apache.spark.sql.execution.datasources.v2.V2CommandExec;
+import scala.collection.immutable.Seq;
+
+/**
+ * Chooses whether a query reads its tables bucket by bucket. That saves Spark a shuffle, but a bucket mixes the files of several
+ * folders, so the table must be read whole at one site. It is worth that only where the result can depend on the partitions.
+ *
+ * <p>The choice comes before Spark adds and drops shuffles and sorts, so nothing has relied on the buckets yet.
+ */
+public final class Buckets extends SparkStrategy {
+    private static final TreeNodeTag<Boolean> SEEN = new TreeNodeTag<>("tollgate.buckets");
+
+    /** These methods of a Dataset make an RDD of its own plan, which does not show that. */
+    private static final Set<String> MAKE_AN_RDD = Set.of("checkpoint", "javaToPython");
+
+    private final SparkSession session;
+    private final Folders folders;
+
+    public Buckets(SparkSession session, Folders folders) {
+        this.session = session;
+        this.folders = folders;
+    }
+
+    @Override
+    public Seq<SparkPlan> apply(LogicalPlan query) {
+        if (!(query instanceof ReturnAnswer)
+                || query.getTagValue(SEEN).isDefined()
+                || !query.exists(Buckets::isBucketed)) {
+            return Scala.seq(List.of());
+        }
+        query.setTagValue(SEEN, true);
+        SparkPlan plain = session.sessionState().planner().plan(query).next();
+        return Scala.seq(List.of(matterTo(plain) ? plain : switchedOff(plain)));
+    }
+
+    static boolean areReadBy(SparkPlan step) {
+        return step instanceof FileSourceScanExec scan && Scan.planned(scan).bucketedScan();
+    }
+
+    /** A filter on the bucket's column leaves files out of the partitions, even if those are not the buckets. */
+    static boolean areSkippedBy(SparkPlan step) {
+        return step instanceof FileSourceScanExec scan
+                && scan.optionalBucketSet().isDefined();
+    }
+
+    /** Rows that may not reach the driver are summed up where they are, folder by folder, unless the query itself samples. */
+    private boolean matterTo(SparkPlan plan) {
+        return scansUnder(plan, Steps::isRandom).findAny().isPresent()
+                || ((isKept(plan)
+                                || scansUnder(plan, Buckets::seesPartitions)
+                                        .findAny()
+                                        .isPresent())
+                        && scans(plan).allMatch(this::mayGoHome));
+    }
+
+    /** Later code may sample a cache or an RDD. Spark plans a cache with that setting off, so that it keeps its buckets. */
+    private boolean isKept(SparkPlan plan) {
+        return !session.sessionState().conf().autoBucketedScanEnabled()
+                || Steps.holdsObjects(plan)
+                || StackWalker.getInstance()
+                        .walk(frames -> frames.anyMatch(frame -> MAKE_AN_RDD.contains(frame.getMethodName())
+                                && frame.getClassName().endsWith(".Dataset")));
+    }
+
+    private static boolean seesPartitions(SparkPlan step) {
+        return Steps.need(step) != Need.ROWS
+                && !(step instanceof DataWritingCommandExec
+                        || step instanceof WriteFilesExec
+                        || step instanceof V2CommandExec);
+    }
+
+    private boolean mayGoHome(FileSourceScanExec scan) {
+        return scan.relation()
+                .location()
+                .rootPaths()
+                .forall(path -> folders.residencyUnder(path).allows(folders.home()));
+    }
+
+    private static Stream<FileSourceScanExec> scansUnder(SparkPlan plan, Predicate<SparkPlan> above) {
+        return Plans.nodes(plan).filter(above).flatMap(Buckets::scans);
+    }
+
+    private static Stream<FileSourceScanExec> scans(SparkPlan plan) {
+        return Plans.nodes(plan).filter(Buckets::areReadBy).map(FileSourceScanExec.class::cast);
+    }
+
+    private static boolean isBucketed(LogicalPlan step) {
+        return step instanceof LogicalRelation table
+                && table.relation() instanceof HadoopFsRelation files
+                && files.bucketSpec().isDefined();
+    }
+
+    private static SparkPlan switchedOff(SparkPlan step) {
+        if (!(step instanceof FileSourceScanExec scan) || !scan.bucketedScan()) {
+            return Plans.mapChildren(step, Buckets::switchedOff);
+        }
+        SparkPlan copy = scan.copy(
+                scan.relation(),
+                scan.stream(),
+                scan.output(),
+                scan.requiredSchema(),
+                scan.partitionFilters(),
+                scan.optionalBucketSet(),
+                scan.optionalNumCoalescedBuckets(),
+                scan.dataFilters(),
+                scan.tableIdentifier(),
+                true);
+        copy.copyTagsFrom(scan);
+        return copy;
+    }
+}
