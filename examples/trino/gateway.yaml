@@ -27,11 +27,12 @@ routingRules:
   rulesEngineEnabled: true
   rulesType: EXTERNAL
   rulesExternalConfiguration:
-    urlPath: https://localhost:7450/route
+    # The parameter says that Authorization is not excluded below, so the router can have Trino check it before admission.
+    urlPath: https://localhost:7450/route?credentials=passed
     propagateErrors: true
     # The gateway copies the client's other headers to the router, and compares these names by case.
     # Without content-length, its call fails for every client that speaks HTTP/2.
-    excludeHeaders: [Host, host, Authorization, authorization, Cookie, cookie, X-Trino-Extra-Credential,
+    excludeHeaders: [Host, host, Cookie, cookie, X-Trino-Extra-Credential,
                      x-trino-extra-credential, Transfer-Encoding, transfer-encoding, Expect, expect, content-length]
 
 monitor:

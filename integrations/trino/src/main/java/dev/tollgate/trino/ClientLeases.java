@@ -109,6 +109,11 @@ final class ClientLeases implements RouterLeases {
     }
 
     @Override
+    public CompletableFuture<Query> query(String id) {
+        return client.request("GET", "/v1/queries/" + id + "/query", null, Query.class);
+    }
+
+    @Override
     public long failures() {
         return failures.get();
     }

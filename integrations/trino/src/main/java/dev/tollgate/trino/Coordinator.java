@@ -29,6 +29,9 @@ interface Coordinator {
         }
     }
 
+    /** What the coordinator says of itself: its {@code node.environment}, its {@code node.id} and its own address. */
+    record Node(String environment, String id, String address) {}
+
     /** Nothing listens at its address, so no query runs there. */
     final class NotRunning extends RuntimeException {
         private static final long serialVersionUID = 1;
@@ -56,8 +59,13 @@ interface Coordinator {
     /** What Trino says when the router asks for its rules, as in {@link dev.tollgate.trino.plugin.Handshake}. */
     CompletableFuture<String> rulesInForce();
 
-    /** Whether Tollgate's rules there deny that table or view, or any table behind it. */
-    CompletableFuture<Boolean> deniesReading(String name);
+    CompletableFuture<Node> node();
+
+    /** Whether it refuses the analyst's credentials, or the name that they come with. False if they cannot be tried. */
+    CompletableFuture<Boolean> refuses(Analyst analyst);
+
+    /** Whether Tollgate's rules there deny that table or view, or any that it or the analyst's filters and masks on it read. */
+    CompletableFuture<Boolean> deniesReading(String name, Analyst analyst);
 
     /** Its {@code query.max-run-time}, by a query that needs nothing but a worker. Fails if that has not ended in a minute. */
     CompletableFuture<String> maxRunTime();

@@ -19,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +30,8 @@ final class CoordinatorHttp {
     private static final int CONNECTIONS = 16;
     private static final int MAX_WAITING = 10_000;
 
-    record Reply(int status, Buffer body) {
+    /** {@code challenges} are the ways to sign in that it offers. */
+    record Reply(int status, List<String> challenges, Buffer body) {
         /** Throws unless the status is 200. */
         byte[] ok() {
             if (status != 200) {
@@ -53,9 +55,14 @@ final class CoordinatorHttp {
                 options, new PoolOptions().setHttp1MaxSize(CONNECTIONS).setMaxWaitQueueSize(MAX_WAITING));
     }
 
-    static CoordinatorHttp to(Vertx vertx, RouterConfig.Cluster cluster, Path folder) throws IOException {
-        CoordinatorHttp pool = new CoordinatorHttp(
+    /** With none of the router's credentials. */
+    static CoordinatorHttp anonymous(Vertx vertx, RouterConfig.Cluster cluster, Path folder) throws IOException {
+        return new CoordinatorHttp(
                 vertx, cluster.url(), cluster.authority() == null ? null : folder.resolve(cluster.authority()));
+    }
+
+    static CoordinatorHttp to(Vertx vertx, RouterConfig.Cluster cluster, Path folder) throws IOException {
+        CoordinatorHttp pool = anonymous(vertx, cluster, folder);
         pool.headers.set(Router.USER, cluster.user());
         if (cluster.passwordFile() != null) {
             String password = Files.readString(folder.resolve(cluster.passwordFile()));
@@ -80,7 +87,9 @@ final class CoordinatorHttp {
                                 ? new Coordinator.NotRunning(String.valueOf(fault.getMessage()))
                                 : fault))
                 .compose(request -> request.send(body)
-                        .compose(reply -> reply.body().map(bytes -> new Reply(reply.statusCode(), bytes)))
+                        .compose(reply -> reply.body()
+                                .map(bytes -> new Reply(
+                                        reply.statusCode(), reply.headers().getAll("WWW-Authenticate"), bytes)))
                         .timeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
                         .onFailure(fault -> request.reset()));
     }

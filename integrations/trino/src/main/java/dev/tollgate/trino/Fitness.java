@@ -16,7 +16,12 @@ record Fitness(Residency residency, Function<String, SiteWatch> watches) {
 
     /** One must show the user's queries, and end this one in time. One with no workers is left out, unless all are so. */
     CompletableFuture<List<String>> among(
-            List<String> sites, Statement statement, StatementNames names, SessionProperties session, RunLimit limit) {
+            List<String> sites,
+            Statement statement,
+            StatementNames names,
+            Analyst analyst,
+            SessionProperties session,
+            RunLimit limit) {
         List<String> manned = sites.stream()
                 .filter(site -> !watches.apply(site).workers.missing())
                 .toList();
@@ -27,7 +32,7 @@ record Fitness(Residency residency, Function<String, SiteWatch> watches) {
             if (statement.seesThroughViews()
                     && !manned.isEmpty()
                     && !residency.everythingAt().contains(site)) {
-                names.tables().forEach(name -> checks.add(avoidDenial(watch.coordinator, name)));
+                names.tables().forEach(name -> checks.add(avoidDenial(watch.coordinator, name, analyst)));
             }
             return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new));
         });
@@ -43,13 +48,17 @@ record Fitness(Residency residency, Function<String, SiteWatch> watches) {
         });
     }
 
-    /** A view may read a table that the cluster would deny. This only saves a failure, so no answer is no objection. */
-    private static CompletableFuture<?> avoidDenial(Coordinator coordinator, String name) {
-        return coordinator.deniesReading(name).exceptionally(fault -> false).thenAccept(denied -> {
-            if (denied) {
-                throw new RoutingRefusal("its rules for allowed_sites deny " + name + ", or a table that it reads");
-            }
-        });
+    /** A view or filter may read a table that the cluster would deny. This only saves a failure, so no answer is no objection. */
+    private static CompletableFuture<?> avoidDenial(Coordinator coordinator, String name, Analyst analyst) {
+        return coordinator
+                .deniesReading(name, analyst)
+                .exceptionally(fault -> false)
+                .thenAccept(denied -> {
+                    if (denied) {
+                        throw new RoutingRefusal(
+                                "its rules for allowed_sites deny " + name + ", or a table that it reads");
+                    }
+                });
     }
 
     private static CompletableFuture<List<String>> passing(

@@ -60,6 +60,8 @@ final class HttpCoordinator implements Coordinator {
     /** With connections of their own, so that they delay no list and no kill. */
     private final Probes probes;
 
+    private final AnalystProbes analysts;
+
     /** Trino 469 and older read one {@code state} and ignore the rest, so the filter is not trusted until it is proven. */
     private volatile boolean filtersByAllStates;
 
@@ -67,6 +69,7 @@ final class HttpCoordinator implements Coordinator {
         site = cluster.site();
         http = CoordinatorHttp.to(vertx, cluster, folder);
         probes = new Probes(CoordinatorHttp.to(vertx, cluster, folder));
+        analysts = new AnalystProbes(cluster.url(), CoordinatorHttp.anonymous(vertx, cluster, folder));
     }
 
     @Override
@@ -110,8 +113,18 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Boolean> deniesReading(String name) {
-        return standard(probes.deniesReading(name));
+    public CompletableFuture<Boolean> deniesReading(String name, Analyst analyst) {
+        return standard(analysts.deniesReading(name, analyst).recover(noAnswer -> probes.deniesReading(name)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> refuses(Analyst analyst) {
+        return standard(analysts.refuses(analyst));
+    }
+
+    @Override
+    public CompletableFuture<Node> node() {
+        return standard(probes.node());
     }
 
     @Override

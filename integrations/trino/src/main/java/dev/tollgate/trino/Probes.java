@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,14 +24,18 @@ final class Probes {
     /** Trino's JSON may be nested deeper than the product's own mapper allows. */
     private static final ObjectMapper MAPPER = new ObjectMapper();
 
-    private static final Duration PATIENCE = Duration.ofSeconds(8);
+    static final Duration PATIENCE = Duration.ofSeconds(8);
     private static final Duration PATIENCE_FOR_WORKERS = Duration.ofMinutes(1);
 
     /** It is no SQL, so it fails whether or not the router may act for the user. Trino lists it as the user's. */
     private static final String SIGHT_TEST = "-- Tollgate's router checks that it can see this user's queries.";
 
     /** {@code error} is Trino's message, or empty if the statement finished. */
-    private record Outcome(String queryId, String error, List<JsonNode> rows) {}
+    record Outcome(String queryId, String error, List<JsonNode> rows) {
+        boolean deniedByRules() {
+            return error.contains(Handshake.DENIAL);
+        }
+    }
 
     private final CoordinatorHttp http;
 
@@ -66,15 +71,25 @@ final class Probes {
                 .map(Outcome::error);
     }
 
+    Future<Coordinator.Node> node() {
+        return http.get("/v1/status")
+                .map(reply -> json(reply.ok()))
+                .map(status -> new Coordinator.Node(
+                        status.required("environment").asText(),
+                        status.required("nodeId").asText(),
+                        status.required("internalAddress").asText()));
+    }
+
     Future<Boolean> deniesReading(String name) {
+        return run(readOf(name), Map.of(Router.SESSION, SessionProperties.NO_PUSHDOWNS), PATIENCE)
+                .map(Outcome::deniedByRules);
+    }
+
+    static String readOf(String name) {
         String quoted = Stream.of(name.split("\\.", 3))
                 .map(part -> '"' + part.replace("\"", "\"\"") + '"')
                 .collect(Collectors.joining("."));
-        return run(
-                        "SELECT 1 FROM " + quoted + " LIMIT 0",
-                        Map.of(Router.SESSION, SessionProperties.NO_PUSHDOWNS),
-                        PATIENCE)
-                .map(read -> read.error.contains(Handshake.DENIAL));
+        return "SELECT 1 FROM " + quoted + " LIMIT 0";
     }
 
     /** The third column is the default, which no session property manager has changed for the router's user. */
@@ -100,15 +115,23 @@ final class Probes {
     }
 
     private Future<Outcome> run(String sql, Map<String, String> more, Duration patience) {
-        long deadlineNanos = System.nanoTime() + patience.toNanos();
-        Map<String, String> headers = new HashMap<>(more);
-        headers.put("X-Trino-Source", "tollgate-router");
-        return Future.succeededFuture()
-                .compose(start -> http.send(HttpMethod.POST, "/v1/statement", sql, headers))
-                .compose(reply -> follow(reply, deadlineNanos, new ArrayList<>()));
+        long startNanos = System.nanoTime();
+        return post(sql, more).compose(reply -> follow(reply, startNanos, state -> patience, new ArrayList<>()));
     }
 
-    private Future<Outcome> follow(CoordinatorHttp.Reply reply, long deadlineNanos, List<JsonNode> rows) {
+    Future<CoordinatorHttp.Reply> post(String sql, Map<String, String> more) {
+        Map<String, String> headers = new HashMap<>(more);
+        headers.put("X-Trino-Source", "tollgate-router");
+        return Future.succeededFuture().compose(start -> http.send(HttpMethod.POST, "/v1/statement", sql, headers));
+    }
+
+    /** {@code patience} goes by the query's state. */
+    Future<Outcome> follow(CoordinatorHttp.Reply reply, Function<String, Duration> patience) {
+        return follow(reply, System.nanoTime(), patience, new ArrayList<>());
+    }
+
+    private Future<Outcome> follow(
+            CoordinatorHttp.Reply reply, long startNanos, Function<String, Duration> patience, List<JsonNode> rows) {
         JsonNode page = json(reply.ok());
         page.path("data").forEach(rows::add);
         if (!page.hasNonNull("nextUri")) {
@@ -117,11 +140,12 @@ final class Probes {
         }
         // Only the path is used, so that the router's password goes to no other host.
         String next = URI.create(page.get("nextUri").asText()).getRawPath().replaceFirst("^/+", "/");
-        if (System.nanoTime() - deadlineNanos > 0) {
+        if (System.nanoTime() - startNanos
+                > patience.apply(page.at("/stats/state").asText()).toNanos()) {
             http.send(HttpMethod.DELETE, next, "", Map.of());
             return Future.failedFuture(new RoutingRefusal("it is too slow to answer the router's own query"));
         }
-        return http.get(next).compose(later -> follow(later, deadlineNanos, rows));
+        return http.get(next).compose(later -> follow(later, startNanos, patience, rows));
     }
 
     private static JsonNode json(byte[] body) {

@@ -9,6 +9,8 @@ import dev.tollgate.trino.plugin.Sites;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A catalog's {@code allowed_sites}, as the rules that each cluster must enforce. The router uses them only to choose a
@@ -19,6 +21,8 @@ import java.util.regex.Pattern;
  * @param restrictedAt the sites that some table with {@code allowed_sites} allows
  */
 record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, Sites everythingAt, Sites restrictedAt) {
+    private static final Logger LOG = LoggerFactory.getLogger(Residency.class);
+
     /** Without SQL's quotes, a wildcard, a shard or a list, and with no space at either end. */
     private static final String PART = "(?!\\h)[^.*\"'`\\[\\]%?#,;]+(?<!\\h)";
 
@@ -55,6 +59,14 @@ record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, S
                 .contains(site);
     }
 
+    /** Whether the site may also read whatever that table could be a second name for. */
+    boolean allowsFilesOf(String table, String site) {
+        String[] parts = table.split("\\.", 2);
+        return rules.safeRuleOf(parts[0], parts.length == 2 ? parts[1] : "*")
+                .readAt()
+                .contains(site);
+    }
+
     /** Whether the site may read every table of {@code catalog} or {@code catalog.schema}. */
     boolean allowsAllOf(String scope, String site) {
         String[] parts = scope.split("\\.", 2);
@@ -76,15 +88,21 @@ record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, S
         }
     }
 
-    /** Otherwise the rules would deny all but the most restricted tables. */
     private static void requireOwnStorage(Map<String, Rule> entries, Sites everythingAt, ResidencyConfig config) {
-        if (config.exemptions().ownStorage().isEmpty()
-                && entries.values().stream().anyMatch(rule -> !rule.readAt().equals(everythingAt))) {
+        if (!config.exemptions().ownStorage().isEmpty()
+                || entries.values().stream().allMatch(rule -> rule.readAt().equals(everythingAt))) {
+            return;
+        }
+        if (everythingAt.equals(Sites.NONE)) {
             throw new InvalidInputException(
                     "residency.own_storage",
-                    "is missing, and the catalog's tables differ in allowed_sites. List those that share no files"
-                            + " with a more restricted table. See docs/trino-residency.md.");
+                    "is missing, and no site is allowed by all tables, so each would be denied. List those that share"
+                            + " no files with a more restricted table. See docs/trino-residency.md.");
         }
+        LOG.warn(
+                "residency.own_storage is missing, so any table could be a second name for a restricted one. All are"
+                        + " read only at {}, and none can be copied to an open table. See docs/trino-residency.md.",
+                everythingAt);
     }
 
     private static void requireMetastore(String name, Rules rules, ResidencyConfig config) {

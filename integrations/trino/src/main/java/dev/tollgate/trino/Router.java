@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,12 @@ final class Router {
 
     private static final String TICKET_PREFIX = "tollgate-crowded-";
 
+    /** And so does one whose credentials Trino has just refused, so that its client gets Trino's own answer. */
+    private static final String NOT_SIGNED_IN = "tollgate_could_not_check_your_credentials_so_run_this_statement_again";
+
+    /** A query may have only so many labels. */
+    private static final int MAX_MARKED_SITES = 60;
+
     private static final Logger LOG = LoggerFactory.getLogger(Router.class);
 
     /** The gateway's form of an answer. With errors it has no group, so even a gateway that drops them sends nothing. */
@@ -80,9 +87,11 @@ final class Router {
             StatementNames names,
             Residency residency,
             StartGate.Sender sender,
+            Analyst analyst,
             String transaction,
             SessionProperties session,
             Map<String, String> headers,
+            Deadlines.Budget patience,
             CompletableFuture<?> hungUp) {
         /** The same for the same statement from the same sender. */
         String ticket() {
@@ -100,6 +109,8 @@ final class Router {
     private final LeaseIds ids;
     private final Learner learner;
     private final Denials denials = new Denials();
+    private final SignIns signIns;
+    private final Deadlines deadlines;
     private final StartGate gate;
     private final Map<String, SiteWatch> watches;
     private final Predicate<String> switchedOn;
@@ -113,7 +124,9 @@ final class Router {
             Sizes sizes,
             StartGate gate,
             Map<String, SiteWatch> watches,
-            Predicate<String> switchedOn) {
+            Predicate<String> switchedOn,
+            Duration patience,
+            LongSupplier nanos) {
         this.config = config;
         this.catalog = catalog;
         this.leases = leases;
@@ -122,6 +135,8 @@ final class Router {
         this.gate = gate;
         this.watches = watches;
         this.switchedOn = switchedOn;
+        signIns = new SignIns(site -> watch(site).coordinator, nanos);
+        deadlines = new Deadlines(patience, nanos);
         residency = Residency.of(catalog.get(), config.residency());
     }
 
@@ -129,11 +144,11 @@ final class Router {
         return GROUP_PREFIX + site;
     }
 
-    /** Never fails: whatever goes wrong is a refusal. {@code headers} gives the client's, by name in any case. */
+    /** Never fails: whatever goes wrong is a refusal. {@code headers} are the client's, by name in any case. {@code withCredentials} says that the gateway passes on a client's {@code Authorization}. */
     CompletableFuture<Route> route(
-            JsonNode request, Function<String, @Nullable String> headers, CompletableFuture<?> hungUp) {
+            JsonNode request, Map<String, String> headers, boolean withCredentials, CompletableFuture<?> hungUp) {
         return CompletableFuture.completedFuture(request)
-                .thenCompose(asked -> decide(asked, headers, hungUp))
+                .thenCompose(asked -> decide(asked, headers, withCredentials, hungUp))
                 .exceptionally(fault -> Route.refused(explain(fault)));
     }
 
@@ -145,6 +160,7 @@ final class Router {
             }
             watch.tellHeirs();
         }
+        deadlines.enforce();
         gate.advance();
     }
 
@@ -152,10 +168,13 @@ final class Router {
     void event(JsonNode event) {
         String id = event.path("context").path("traceToken").asText();
         String queryId = event.path("metadata").path("queryId").asText();
+        String failure = event.at("/failureInfo/failureMessage").asText();
         if (event.has("endTime")) {
-            denials.ended(id, event.at("/failureInfo/failureMessage").asText());
+            denials.ended(id, failure);
         }
-        if (id.startsWith(TICKET_PREFIX)) {
+        if (id.equals(NOT_SIGNED_IN) && failure.contains(NOT_SIGNED_IN)) {
+            signIns.misjudged(event.at("/context/user").asText());
+        } else if (id.startsWith(TICKET_PREFIX)) {
             gate.vouchFor(id);
         } else if (event.has("endTime")
                 && LeaseIds.isOwn(id)
@@ -176,7 +195,7 @@ final class Router {
     }
 
     private CompletableFuture<Route> decide(
-            JsonNode request, Function<String, @Nullable String> headers, CompletableFuture<?> hungUp) {
+            JsonNode request, Map<String, String> headers, boolean withCredentials, CompletableFuture<?> hungUp) {
         List<String> sites = config.clusters().stream()
                 .map(RouterConfig.Cluster::site)
                 .filter(site -> watch(site).usable() && switchedOn.test(site))
@@ -188,31 +207,59 @@ final class Router {
         if (!Statement.isIn(request)) {
             return CompletableFuture.completedFuture(Route.to(sites.get(0), Map.of()));
         }
-        if (headers.apply(TRACE_TOKEN) != null) {
+        if (headers.get(TRACE_TOKEN) != null) {
             // The gateway would send both if they differ in case, and Trino would keep the client's.
             throw new RoutingRefusal(
                     "The router needs " + TRACE_TOKEN + " for itself. Use client tags or client info.");
         }
-        Statement statement = Statement.of(request, config.userMapping(), headers.apply(PREPARED));
+        Statement statement = Statement.of(request, config.userMapping(), headers.get(PREPARED));
         if (statement.user().isEmpty()) {
             return fitness().enforcingAmong(sites).thenApply(able -> Route.to(able.get(0), NEEDS_A_USER));
         }
         Residency rules = residency();
         StatementNames names = StatementNames.of(statement, rules.catalog());
-        String transaction = requireNonNullElse(headers.apply(TRANSACTION), "").strip();
+        String transaction = requireNonNullElse(headers.get(TRANSACTION), "").strip();
         List<String> allowed =
                 names.allowedAmong(statement.isOfTransaction(transaction) ? forTransactions(sites) : sites, rules);
         StartGate.Sender sender =
                 new StartGate.Sender(request.path("remoteAddr").asText(), statement.user());
-        SessionProperties session = new SessionProperties(requireNonNullElse(headers.apply(SESSION), ""));
+        SessionProperties session = new SessionProperties(requireNonNullElse(headers.get(SESSION), ""));
         Map<String, String> sent = headersFor(statement.user(), headers);
         if (statement.type().matches("(Set|Reset)Session") && session.get(RunLimit.PROPERTY) != null) {
             // It runs under the cluster's limit, or a session whose own is too long could never lower it.
             session = session.without(RunLimit.PROPERTY);
             sent.put(SESSION, session.header());
         }
-        Post post = new Post(statement, names, rules, sender, transaction, session, sent, hungUp);
-        return fitness().enforcingAmong(allowed).thenCompose(able -> inheritOrEnter(post, able));
+        Post post = new Post(
+                statement,
+                names,
+                rules,
+                sender,
+                new Analyst(headers, sent),
+                transaction,
+                session,
+                sent,
+                deadlines.newBudget(),
+                hungUp);
+        return fitness()
+                .enforcingAmong(allowed)
+                .thenCompose(able -> withCredentials ? signIn(post, able) : inheritOrEnter(post, able));
+    }
+
+    private CompletableFuture<Route> signIn(Post post, List<String> able) {
+        return signIns.allRefuse(post.statement.user(), post.analyst, able)
+                .thenCompose(refused -> refused
+                        ? stillEnforces(able.get(0)).thenApply(yes -> sendToBeRefused(post, able.get(0)))
+                        : inheritOrEnter(post, able));
+    }
+
+    private static Route sendToBeRefused(Post post, String site) {
+        Map<String, String> headers = new HashMap<>(post.headers);
+        // A name of three parts is a malformed header, which neither starts a transaction nor aborts one. But it gives
+        // no event.
+        headers.put(SESSION, NOT_SIGNED_IN + (post.ofTransaction() ? ".in.transaction=true" : "=true"));
+        headers.put(TRACE_TOKEN, NOT_SIGNED_IN);
+        return Route.to(site, headers);
     }
 
     private CompletableFuture<Route> inheritOrEnter(Post post, List<String> able) {
@@ -250,11 +297,11 @@ final class Router {
      * Trino runs the statement as the user in the header, or refuses it. It would put its own mapping of a login in that
      * header's place, unless there is an original user to map instead.
      */
-    private Map<String, String> headersFor(String user, Function<String, @Nullable String> clients) {
+    private Map<String, String> headersFor(String user, Map<String, String> clients) {
         Map<String, String> headers = new HashMap<>(config.sharedSpooling() ? Map.of() : NO_SPOOLING);
         headers.put(USER, user);
         headers.put(USER.toLowerCase(Locale.ROOT), user);
-        if (clients.apply(ORIGINAL_USER) == null) {
+        if (clients.get(ORIGINAL_USER) == null) {
             headers.put(ORIGINAL_USER, user);
         }
         return headers;
@@ -274,7 +321,8 @@ final class Router {
     }
 
     private CompletableFuture<Route> enter(Post post, List<String> able) {
-        return leases.capacities()
+        return post.patience
+                .bound(leases.capacities(), 0)
                 .thenCompose(capacities -> enter(post, able, capacities))
                 // A failure at Trino would abort the transaction, and Trino checks no property when one starts.
                 .exceptionallyCompose(fault -> Faults.cause(fault) instanceof StartGate.Crowded && !post.ofTransaction()
@@ -304,10 +352,11 @@ final class Router {
                         post.transaction,
                         maxWait)
                 .thenCompose(pass -> CompletableFuture.completedFuture(able)
-                        .thenCompose(sites -> fitness().among(sites, post.statement, post.names, post.session, limit))
+                        .thenCompose(sites ->
+                                fitness().among(sites, post.statement, post.names, post.analyst, post.session, limit))
                         .thenApply(
                                 fit -> denials.likelyAmong(fit, id, post.statement.user(), post.names, post.residency))
-                        .thenCompose(fit -> admit(at.apply(fit), post, pass))
+                        .thenCompose(fit -> admit(withMarks(at.apply(fit), fit), post, pass))
                         .thenCompose(this::cancelUnlessEnforced)
                         .thenApply(lease -> follow(lease, post, capacities, pass))
                         .whenComplete((route, fault) -> {
@@ -328,21 +377,36 @@ final class Router {
         double waitS = Math.min(
                 query.maxWaitS(),
                 Math.max(1, query.maxWaitS() - pass.sinceArrival().toSeconds()));
-        return leases.idSuffix(homeOf(query)).thenCompose(suffix -> {
+        return post.patience.bound(leases.idSuffix(homeOf(query)), 0).thenCompose(suffix -> {
             String id = query.id() + suffix;
             if (post.hungUp.isDone()) {
                 throw new RoutingRefusal("The gateway has stopped waiting.");
             }
             var unused = post.hungUp.thenRun(() -> leases.cancel(id));
-            return leases.reserve(query.withId(id).withMaxWaitS(Math.max(Query.NO_WAIT_S, waitS)))
-                    .whenComplete((lease, fault) -> {
-                        if (fault != null
-                                && Faults.cause(fault) instanceof TollgateException failed
-                                && failed.status() == 0) {
-                            leases.cancel(id); // It may have been admitted all the same.
-                        }
-                    });
+            CompletableFuture<RouterLeases.Held> reserved =
+                    leases.reserve(query.withId(id).withMaxWaitS(Math.max(Query.NO_WAIT_S, waitS)));
+            return post.patience.bound(reserved, waitS).whenComplete((lease, fault) -> {
+                if (fault != null && isUnanswered(Faults.cause(fault))) {
+                    // It may have been admitted all the same, or may yet be.
+                    var unusedToo = reserved.thenAccept(RouterLeases.Held::abandon);
+                    leases.cancel(id);
+                }
+            });
         });
+    }
+
+    private static boolean isUnanswered(Throwable cause) {
+        return cause instanceof Deadlines.Missed || (cause instanceof TollgateException failed && failed.status() == 0);
+    }
+
+    private Query withMarks(Query query, List<String> sites) {
+        Map<String, String> labels = new HashMap<>(query.labels());
+        sites.stream()
+                .map(site -> watch(site).marks)
+                .filter(ClusterMarks::areKnown)
+                .limit(MAX_MARKED_SITES)
+                .forEach(marks -> labels.put(marks.label, marks.text()));
+        return query.withLabels(labels);
     }
 
     private CompletableFuture<RouterLeases.Held> cancelUnlessEnforced(RouterLeases.Held lease) {

@@ -40,6 +40,8 @@ interface RouterLeases {
     /** A page of all running queries, of any engine. The cursor is null for the first. */
     CompletableFuture<QueryList> running(@Nullable String cursor);
 
+    CompletableFuture<Query> query(String id);
+
     /** How many completions and cancellations have failed, each of which may have left a lease held. */
     long failures();
 

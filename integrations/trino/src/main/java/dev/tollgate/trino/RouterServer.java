@@ -24,11 +24,11 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -63,12 +63,13 @@ public final class RouterServer implements AutoCloseable {
 
     private RouterServer() {}
 
-    /** The paths in {@code config} count from {@code folder}. */
-    public static RouterServer start(RouterConfig config, Path folder, Supplier<Catalog> catalog, TollgateClient client)
+    /** The paths in {@code config} count from {@code folder}. {@code patience} is the client's. */
+    public static RouterServer start(
+            RouterConfig config, Path folder, Supplier<Catalog> catalog, TollgateClient client, Duration patience)
             throws IOException {
         RouterServer server = new RouterServer();
         try {
-            server.serve(config, folder, catalog, new ClientLeases(client));
+            server.serve(config, folder, catalog, new ClientLeases(client), patience);
             return server;
         } catch (IOException | RuntimeException fault) {
             server.close();
@@ -83,21 +84,32 @@ public final class RouterServer implements AutoCloseable {
         watches.values().forEach(SiteWatch::abandonAll);
     }
 
-    private void serve(RouterConfig config, Path folder, Supplier<Catalog> catalog, RouterLeases leases)
+    private void serve(
+            RouterConfig config, Path folder, Supplier<Catalog> catalog, RouterLeases leases, Duration patience)
             throws IOException {
         Duration startTimeout = config.startTimeout();
+        String authority = read(folder, config.security().authority()).toString();
         StartGate gate = new StartGate(watches.keySet(), BootClock::nanos);
         for (RouterConfig.Cluster cluster : config.clusters()) {
             Coordinator coordinator = new HttpCoordinator(vertx, cluster, folder);
             watches.put(
-                    cluster.site(), new SiteWatch(cluster, coordinator, leases, gate, startTimeout, BootClock::nanos));
+                    cluster.site(),
+                    new SiteWatch(cluster, authority, coordinator, leases, gate, startTimeout, BootClock::nanos));
         }
         Sizes sizes = new Sizes(config.sizesFile() == null ? null : folder.resolve(config.sizesFile()));
-        LeaseIds ids = new LeaseIds(config.clusters().get(0).url() + " "
-                + read(folder, config.security().authority()));
+        LeaseIds ids = new LeaseIds(config.clusters().get(0).url() + " " + authority);
         StrayLeases strays = new StrayLeases(leases, ids, watches, BootClock::nanos);
-        Router router =
-                new Router(config, catalog, leases, ids, sizes, gate, watches, switchedOn(config.gateway(), folder));
+        Router router = new Router(
+                config,
+                catalog,
+                leases,
+                ids,
+                sizes,
+                gate,
+                watches,
+                switchedOn(config.gateway(), folder),
+                patience,
+                BootClock::nanos);
         try {
             vertx.createHttpServer(options(config.security(), folder))
                     .requestHandler(request -> handle(router, request))
@@ -163,10 +175,15 @@ public final class RouterServer implements AutoCloseable {
                 hungUp.complete(true);
             }
         });
-        Function<String, @Nullable String> headers = name -> request.headers().contains(name)
-                ? String.join(",", request.headers().getAll(name))
-                : null;
-        Future.fromCompletionStage(router.route(body, headers, hungUp))
+        Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+        request.headers()
+                .names()
+                .forEach(name ->
+                        headers.put(name, String.join(",", request.headers().getAll(name))));
+        // Only the gateway's own file can say whether a post without credentials had none, or the gateway kept them
+        // back.
+        boolean withCredentials = "passed".equals(request.getParam("credentials"));
+        Future.fromCompletionStage(router.route(body, headers, withCredentials, hungUp))
                 .onSuccess(route -> request.response()
                         .putHeader("Content-Type", "application/json")
                         .end(MAPPER.valueToTree(route).toString()));

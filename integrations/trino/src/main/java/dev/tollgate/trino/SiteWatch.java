@@ -51,6 +51,7 @@ final class SiteWatch {
     final Sight sight;
     final RulesCheck rules;
     final Workers workers;
+    final ClusterMarks marks;
     private final String site;
     private final RouterLeases leases;
     private final StartGate gate;
@@ -73,6 +74,7 @@ final class SiteWatch {
 
     SiteWatch(
             RouterConfig.Cluster cluster,
+            String authority,
             Coordinator coordinator,
             RouterLeases leases,
             StartGate gate,
@@ -82,6 +84,7 @@ final class SiteWatch {
         sight = new Sight(cluster, coordinator, nanos);
         rules = new RulesCheck(site, coordinator, nanos);
         workers = new Workers(cluster, coordinator, nanos.getAsLong());
+        marks = new ClusterMarks(cluster, authority, coordinator);
         this.coordinator = coordinator;
         this.leases = leases;
         this.gate = gate;
@@ -162,6 +165,7 @@ final class SiteWatch {
     /** Call it once every {@link #PERIOD}. Kills do not wait for the list, which may be slow. */
     synchronized void sweep() {
         List.copyOf(runs.values()).forEach(this::enforce);
+        marks.refresh();
         list();
     }
 

@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what statements hold before they start. The gateway asks before Trino checks credentials, so until then a
- * statement may be anybody's. First goes one that Trino has vouched for or whose transaction it began, then those of senders whose statements do
+ * Bounds what statements hold before they start. Where {@link SignIns} cannot check credentials, a
+ * statement may be anybody's until then. First goes one that Trino has vouched for or whose transaction it began, then those of senders whose statements do
  * start, and then of those that have posted least.
  */
 final class StartGate {

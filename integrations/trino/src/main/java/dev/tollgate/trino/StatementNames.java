@@ -69,6 +69,7 @@ record StatementNames(SortedSet<String> tables, SortedSet<String> confining, Lis
                     + String.join(" and ", confining) + ".");
         }
         List<String> sure = allowed.stream()
+                .filter(site -> confining.stream().allMatch(name -> residency.allowsFilesOf(name, site)))
                 .filter(site -> scopes.stream().allMatch(scope -> residency.allowsAllOf(scope, site)))
                 .toList();
         return sure.isEmpty() ? allowed : sure;

@@ -3,6 +3,7 @@ package dev.tollgate.trino;
 import dev.tollgate.model.QueryList;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,15 +57,14 @@ final class StrayLeases {
 
     private void read(@Nullable String cursor, long failures) {
         var unused = leases.running(cursor)
-                .thenAccept(page -> {
-                    page.queries().forEach(this::handOver);
-                    long covered = page.missingCells().isEmpty() ? failures : -1;
+                .thenCompose(page -> handOver(page).thenAccept(all -> {
+                    long covered = all ? failures : -1;
                     if (page.next() == null) {
                         end(covered);
                     } else {
                         read(page.next(), covered);
                     }
-                })
+                }))
                 .exceptionally(fault -> {
                     LOG.warn(
                             "Cannot list Tollgate's leases: {}",
@@ -74,12 +74,34 @@ final class StrayLeases {
                 });
     }
 
-    private void handOver(QueryList.Row lease) {
-        SiteWatch watch =
-                ids.isOfThisRouter(lease.id()) ? watches.get(lease.sites().get(0)) : null;
-        if (watch != null) {
-            watch.adopt(lease.id(), lease.tenant());
+    /** Gives whether the page is whole, and the owner of each lease known. */
+    private CompletableFuture<Boolean> handOver(QueryList page) {
+        return page.queries().stream()
+                .map(this::handOver)
+                .reduce(
+                        CompletableFuture.completedFuture(true),
+                        (all, one) -> all.thenCombine(one, Boolean::logicalAnd))
+                .thenApply(known -> known && page.missingCells().isEmpty());
+    }
+
+    private CompletableFuture<Boolean> handOver(QueryList.Row lease) {
+        SiteWatch watch = LeaseIds.isOwn(lease.id()) ? watches.get(lease.sites().get(0)) : null;
+        if (watch == null) {
+            return CompletableFuture.completedFuture(true);
         }
+        if (ids.isOfThisRouter(lease.id())) {
+            watch.adopt(lease.id(), lease.tenant());
+            return CompletableFuture.completedFuture(true);
+        }
+        if (!watch.marks.areKnown()) {
+            return CompletableFuture.completedFuture(false);
+        }
+        return leases.query(lease.id()).handle((query, fault) -> {
+            if (fault == null && watch.marks.anyAmong(query.labels())) {
+                watch.adopt(lease.id(), lease.tenant());
+            }
+            return fault == null;
+        });
     }
 
     private synchronized void end(long covered) {

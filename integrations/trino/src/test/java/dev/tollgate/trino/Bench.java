@@ -46,6 +46,8 @@ final class Bench {
               - {name: hive.web.*, sites: [iad], gb: 1000}
             """, Catalog.class);
 
+    static final Map<String, String> WRONG_PASSWORD = Map.of("Authorization", "Basic wrong");
+
     private static final AtomicInteger STATEMENTS = new AtomicInteger();
 
     static final class FakeCoordinator implements Coordinator {
@@ -55,6 +57,14 @@ final class Bench {
 
         /** Views of tables that its rules deny. */
         final Set<String> deniedViews = new HashSet<>();
+
+        /** Users whose row filters read such a table. */
+        final Set<String> filteredUsers = new HashSet<>();
+
+        /** It takes any other credentials, and none. */
+        final Set<String> badCredentials = new HashSet<>(Set.of(WRONG_PASSWORD.get("Authorization")));
+
+        Node node;
 
         /** What it says when it is asked for its rules. */
         CompletableFuture<String> rules;
@@ -69,6 +79,7 @@ final class Bench {
         CompletableFuture<Boolean> answer = CompletableFuture.completedFuture(true);
 
         FakeCoordinator(String site) {
+            node = new Node("test", "id of " + site, "address of " + site);
             enforce(site, CATALOG);
         }
 
@@ -133,8 +144,20 @@ final class Bench {
         }
 
         @Override
-        public CompletableFuture<Boolean> deniesReading(String name) {
-            return answer.thenApply(go -> deniedViews.contains(name));
+        public CompletableFuture<Boolean> deniesReading(String name, Analyst analyst) {
+            return answer.thenApply(go -> deniedViews.contains(name)
+                    || filteredUsers.contains(analyst.headers().get(Router.USER)));
+        }
+
+        @Override
+        public CompletableFuture<Boolean> refuses(Analyst analyst) {
+            return answer.thenApply(
+                    go -> badCredentials.contains(analyst.headers().get("Authorization")));
+        }
+
+        @Override
+        public CompletableFuture<Node> node() {
+            return answer.thenApply(go -> node);
         }
 
         @Override
@@ -150,6 +173,8 @@ final class Bench {
     CompletableFuture<Boolean> hungUp = new CompletableFuture<>();
     Catalog catalog = CATALOG;
     String identity = "ours";
+    boolean gatewayPassesCredentials = true;
+    String urlOfFra = "http://fra";
     Router router;
     private Map<String, SiteWatch> watches;
     private StrayLeases strays;
@@ -185,7 +210,7 @@ final class Bench {
         leases.renewed.clear();
         gate = new StartGate(List.of("fra", "iad"), () -> nanos);
         watches = Map.of("fra", watch("fra", fra), "iad", watch("iad", iad));
-        LeaseIds ids = new LeaseIds(identity);
+        LeaseIds ids = new LeaseIds(urlOfFra + " " + identity);
         strays = new StrayLeases(leases, ids, watches, () -> nanos);
         router = new Router(
                 parse(CONFIG + moreConfig, RouterConfig.class),
@@ -195,7 +220,9 @@ final class Bench {
                 new Sizes(null),
                 gate,
                 watches,
-                site -> !switchedOff.contains(site));
+                site -> !switchedOff.contains(site),
+                Duration.ofSeconds(10),
+                () -> nanos);
         pass(1);
     }
 
@@ -214,7 +241,7 @@ final class Bench {
     }
 
     CompletableFuture<Router.Route> post(ObjectNode request, Map<String, String> headers) {
-        return router.route(request, headers::get, hungUp);
+        return router.route(request, headers, gatewayPassesCredentials, hungUp);
     }
 
     /** Has a query admitted at fra, and returns its ID. */
@@ -225,10 +252,11 @@ final class Bench {
     }
 
     private SiteWatch watch(String site, Coordinator coordinator) {
-        RouterConfig.Cluster cluster = parse(CONFIG, RouterConfig.class).clusters().stream()
-                .filter(each -> each.site().equals(site))
-                .findAny()
-                .orElseThrow();
-        return new SiteWatch(cluster, coordinator, leases, gate, Duration.ofSeconds(30), () -> nanos);
+        RouterConfig.Cluster cluster =
+                parse(CONFIG.replace("http://fra", urlOfFra), RouterConfig.class).clusters().stream()
+                        .filter(each -> each.site().equals(site))
+                        .findAny()
+                        .orElseThrow();
+        return new SiteWatch(cluster, identity, coordinator, leases, gate, Duration.ofSeconds(30), () -> nanos);
     }
 }

@@ -32,6 +32,11 @@ final class FakeLeases implements RouterLeases {
     /** Decisions wait for it. */
     CompletableFuture<Boolean> room = CompletableFuture.completedFuture(true);
 
+    /** The topology and an ID's home wait for these. */
+    CompletableFuture<Boolean> topology = CompletableFuture.completedFuture(true);
+
+    CompletableFuture<Boolean> home = CompletableFuture.completedFuture(true);
+
     Duration promise = Duration.ofSeconds(60);
     long siteCores = 10_000;
     boolean full;
@@ -79,8 +84,8 @@ final class FakeLeases implements RouterLeases {
 
     @Override
     public CompletableFuture<Capacities> capacities() {
-        return CompletableFuture.completedFuture(
-                new Capacities(Map.of("fra", siteCores * 1000, "iad", siteCores * 1000), longestLeasesS));
+        return topology.thenApply(
+                go -> new Capacities(Map.of("fra", siteCores * 1000, "iad", siteCores * 1000), longestLeasesS));
     }
 
     double heldCores() {
@@ -136,6 +141,12 @@ final class FakeLeases implements RouterLeases {
     }
 
     @Override
+    public CompletableFuture<Query> query(String id) {
+        return CompletableFuture.completedFuture(
+                asked.stream().filter(query -> query.id().equals(id)).findAny().orElseThrow());
+    }
+
+    @Override
     public long failures() {
         return failures;
     }
@@ -160,6 +171,6 @@ final class FakeLeases implements RouterLeases {
 
     @Override
     public CompletableFuture<String> idSuffix(String site) {
-        return CompletableFuture.completedFuture("@" + site + cellSuffix);
+        return home.thenApply(go -> "@" + site + cellSuffix);
     }
 }

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -69,17 +70,71 @@ class HttpCoordinatorTest {
                 "Table does not exist, false"
             })
     void onlyADenialByTollgatesRulesKeepsAStatementFromACluster(String error, boolean denied) throws IOException {
-        assertThat(failingWith(error).deniesReading("c.s.t\"; --").join()).isEqualTo(denied);
-        assertThat(posted)
-                .containsExactly(
-                        "t enable_dynamic_filtering=false,predicate_pushdown_use_table_properties=false,optimize_metadata_queries=false"
-                                + " SELECT 1 FROM \"c\".\"s\".\"t\"\"; --\" LIMIT 0");
+        assertThat(failingWith(error)
+                        .deniesReading("c.s.t\"; --", ann("Basic right"))
+                        .join())
+                .isEqualTo(denied);
+        String probe =
+                " enable_dynamic_filtering=false,predicate_pushdown_use_table_properties=false,optimize_metadata_queries=false"
+                        + " SELECT 1 FROM \"c\".\"s\".\"t\"\"; --\" LIMIT 0";
+        assertThat(posted).isEqualTo(denied ? List.of("ann" + probe) : List.of("ann" + probe, "t" + probe));
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            Basic right,      Basic,     false
+            Basic wrong,      Basic,     true
+            Basic of-another, Basic,     true
+            Negotiate ticket, Basic,     true
+            Negotiate ticket, Negotiate, false
+            Basic wrong,      Negotiate, true
+            """)
+    void credentialsAreRefusedIfTrinoWouldRefuseThem(String credentials, String challenge, boolean refused)
+            throws IOException {
+        Coordinator coordinator = handling(request -> {
+            String given = String.valueOf(request.getHeader("Authorization"));
+            posted.add(given);
+            if (!"https".equals(request.getHeader("X-Forwarded-Proto"))) {
+                request.response().setStatusCode(403).end();
+            } else if (given.matches("Basic (right|of-another)")) {
+                request.response()
+                        .end(failure(
+                                given.endsWith("right") ? "mismatched input" : "Access Denied: cannot impersonate"));
+            } else {
+                request.response()
+                        .setStatusCode(401)
+                        .putHeader("WWW-Authenticate", challenge)
+                        .end();
+            }
+        });
+
+        assertThat(coordinator.refuses(ann(credentials)).join()).isEqualTo(refused);
+        assertThat(posted).doesNotContain("Negotiate ticket");
+    }
+
+    @Test
+    void aPasswordIsNotSentToAnotherHostInTheClear() {
+        AnalystProbes withNoConnections = new AnalystProbes(URI.create("http://fra"), null);
+
+        assertThat(withNoConnections.refuses(ann("Basic wrong")).result()).isFalse();
+        assertThat(withNoConnections.deniesReading("c.s.t", ann("Basic wrong")).cause())
+                .hasMessageContaining("encrypted");
+    }
+
+    private static Analyst ann(String credentials) {
+        return new Analyst(
+                Map.of("authorization", credentials, "Content-Length", "9999", "x-trino-session", "a=b"),
+                Map.of(Router.USER, "ann"));
+    }
+
+    private static String failure(String message) {
+        return "{\"id\": \"q\", \"error\": {\"message\": \"" + message + "\"}}";
     }
 
     private Coordinator failingWith(String message) throws IOException {
         return handling(request -> request.body().onSuccess(sql -> {
             posted.add(request.getHeader(Router.USER) + " " + request.getHeader(Router.SESSION) + " " + sql);
-            request.response().end("{\"id\": \"q\", \"error\": {\"message\": \"" + message + "\"}}");
+            request.response().end(failure(message));
         }));
     }
 

@@ -3,7 +3,8 @@ package dev.tollgate.trino;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Lease;
-import dev.tollgate.testing.KnownBug;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -40,7 +41,6 @@ class NextRouterTest {
 
     /** The identity is made of the router's authority and its first cluster's URL. */
     @Test
-    @KnownBug("KN40")
     void aRouterWithANewAuthorityReleasesAStatementThatNeverStarted() {
         String id = bench.admit();
         bench.identity = "the same clusters under a new authority";
@@ -48,5 +48,35 @@ class NextRouterTest {
         bench.pass(600);
 
         assertThat(bench.leases.states.get(id)).isEqualTo(Lease.State.CANCELLED);
+    }
+
+    @ParameterizedTest
+    @CsvSource(textBlock = """
+            url,                    CANCELLED
+            authority id,           CANCELLED
+            authority address,      CANCELLED
+            authority id address,   HELD
+            authority environment,  HELD
+            authority url,          HELD
+            url id,                 HELD
+            url address,            HELD
+            """)
+    void aLeaseWithAnotherTagIsReleasedOnlyIfItIsForTheSameCoordinator(String differences, Lease.State state) {
+        String id = bench.admit();
+        BinaryOperator<String> next = (what, was) -> differences.contains(what) ? was + "2" : was;
+        Coordinator.Node node = bench.fra.node;
+        bench.identity = next.apply("authority", bench.identity);
+        bench.urlOfFra = next.apply("url", bench.urlOfFra);
+        bench.fra.node = new Coordinator.Node(
+                next.apply("environment", node.environment()),
+                next.apply("id", node.id()),
+                next.apply("address", node.address()));
+        bench.fra.answer = new CompletableFuture<>();
+        bench.restart();
+        bench.pass(20);
+        bench.fra.answer.complete(true);
+        bench.pass(40);
+
+        assertThat(bench.leases.states).containsEntry(id, state);
     }
 }

@@ -91,6 +91,17 @@ class ResidencyTest {
         assertThatThrownBy(() -> Residency.of(Bench.CATALOG, silent)).hasMessageContaining("residency.own_storage");
     }
 
+    @Test
+    void withNoWordOnStorageEveryTableGoesToWhereAllAreAllowed() {
+        Catalog catalog = new Catalog(List.of(
+                new Catalog.Table("hive.hr.*", SITES, 1, List.of("iad")), new Catalog.Table("hive.*", SITES, 1, null)));
+        Residency residency = Residency.of(catalog, Bench.parse("metastores: [[hive]]", ResidencyConfig.class));
+        Statement read = Statement.of(Bench.request("Query", "", "hive.sales.orders"), List.of(), null);
+
+        assertThat(StatementNames.of(read, catalog).allowedAmong(SITES, residency))
+                .containsExactly("iad");
+    }
+
     private static Catalog randomCatalog(Random random) {
         List<Catalog.Table> tables = new ArrayList<>(List.of(new Catalog.Table("d.s.t", SITES, 1, null)));
         for (String name : ENTRIES) {

@@ -184,6 +184,14 @@ class RoutingByAllowedSitesTest {
                 .endsWith("fra");
     }
 
+    @Test
+    void aStatementWhoseRowFilterReadsARestrictedTableGoesToAnAllowedClusterAtOnce() {
+        bench.fra.filteredUsers.add("ann");
+
+        assertThat(bench.route(request("Query", "", "hive.sales.orders")).routingGroup())
+                .endsWith("iad");
+    }
+
     private static String encoded(String sql) {
         return URLEncoder.encode(sql, StandardCharsets.UTF_8);
     }

@@ -37,6 +37,7 @@ class SiteWatchTest {
     }
 
     private final Bench bench = new Bench();
+    private Map<String, String> floodsHeaders = Map.of();
 
     @Test
     void anEventThatComesJustAfterTheSweepStillGivesItsFigures() {
@@ -377,9 +378,18 @@ class SiteWatchTest {
         assertRealPostsGetThrough(floodsAddress, floodsUser);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"new", "ann"})
+    void aFloodOfBadPasswordsFromTheSameAddressDoesNotCrowdOutANewUser(String floodsUser) {
+        floodsHeaders = Bench.WRONG_PASSWORD;
+        assertRealPostsGetThrough("here", floodsUser);
+        assertThat(hasLease(bench.route(Bench.request("StartTransaction", "")))).isTrue();
+    }
+
     @Test
-    @KnownBug("J12")
+    @KnownBug("NEW2381")
     void aFloodFromTheSameAddressUnderEverNewNamesDoesNotCrowdOutANewUser() {
+        floodsHeaders = Map.of("Authorization", "Negotiate wrong");
         assertRealPostsGetThrough("here", "new");
     }
 
@@ -460,7 +470,7 @@ class SiteWatchTest {
                             "Query", floodsUser.equals("repeating") ? "TABLE orders" : "", "hive.sales.orders")
                     .put("remoteAddr", floodsAddress);
             post.withObject("/trinoRequestUser").put("user", floodsUser.equals("new") ? second + "-" + i : floodsUser);
-            var unused = bench.post(post, Map.of());
+            var unused = bench.post(post, floodsHeaders);
         }
     }
 

@@ -68,6 +68,7 @@ class StrayLeasesTest {
     void theLeasesOfARouterOfOtherClustersAreLeftAlone() {
         String id = bench.admit();
         bench.identity = "another";
+        bench.fra.node = new Coordinator.Node("test", "another", "elsewhere");
         bench.restart();
         bench.pass(100);
         assertThat(bench.leases.states).containsEntry(id, HELD);

@@ -34,7 +34,8 @@ final class TrinoRouterCommand implements Callable<Integer> {
         try (Watched<Catalog> catalog =
                         new Watched<>(List.of(catalogFile), () -> CatalogFile.read(catalogFile, Spelling.LEARNED));
                 TollgateClient client = TollgateClient.connect(cluster.options());
-                RouterServer unused = RouterServer.start(config, folder, catalog::get, client)) {
+                RouterServer unused = RouterServer.start(
+                        config, folder, catalog::get, client, cluster.options().patience())) {
             Thread.currentThread().join();
         }
         return 0;

@@ -336,6 +336,8 @@ class TrinoResidencyTrial {
             iad | ann      | COMMENT ON TABLE hive.hr.parted IS 'by pay'
             iad | ann      | SHOW CREATE TABLE hive.hr.pay
             iad | filtered | TABLE hive.hr.t
+            iad | filtered | TABLE hive.open.t
+            iad | masked   | TABLE hive.open.t
             """)
     void ordinaryStatementsAreRoutedToAClusterThatRunsThem(String site, String user, String sql) throws Exception {
         Result result = trino.run(sql, USER, user);

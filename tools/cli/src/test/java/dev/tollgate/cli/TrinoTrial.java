@@ -24,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -183,6 +184,29 @@ class TrinoTrial {
         } finally {
             threads.shutdownNow();
         }
+    }
+
+    @Test
+    void aBadPasswordGetsTrinosChallengeAndNoAdmission() throws Exception {
+        String wrong = "Basic " + Base64.getEncoder().encodeToString("bob:wrong".getBytes(StandardCharsets.UTF_8));
+        for (String sql : List.of(LARGE, "START TRANSACTION")) {
+            assertThat(trino.post(sql, "X-Trino-User", "bob", "Authorization", wrong)
+                            .statusCode())
+                    .isEqualTo(401);
+        }
+        assertThat(tollgate.events("all", 0))
+                .noneMatch(event -> event instanceof Event.Admit admit
+                        && admit.query().tenant().equals("bob"));
+    }
+
+    @Test
+    void aRouterWithAnotherAuthorityReleasesWhatNeverStarted() throws Exception {
+        trino.submit(LARGE);
+        rig.router.process.destroyForcibly().waitFor();
+        Path authority = folder.resolve("tls/authority.pem");
+        Files.writeString(authority, Files.readString(authority).repeat(2));
+        rig.startRouter();
+        awaitNothingReserved();
     }
 
     @Test

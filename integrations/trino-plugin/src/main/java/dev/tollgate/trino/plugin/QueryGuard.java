@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Holds one query to the rules. Trino checks a query's tables one at a time and in no fixed order, but all before it
@@ -27,6 +28,7 @@ final class QueryGuard {
     private final Map<String, Rule> scanned = new HashMap<>();
 
     private final Set<String> filled = new HashSet<>();
+    private final Set<String> unlisted = ConcurrentHashMap.newKeySet();
     private final boolean pushesValuesDown;
 
     QueryGuard(String site, Rules rules, boolean pushesValuesDown) {
@@ -123,7 +125,7 @@ final class QueryGuard {
                     + " run, since it can reach tables whose allowed_sites differ. Name the tables in the statement.");
         }
         readRows(catalog + ".*", trustedRuleOf(catalog, "*"));
-        checkFlowBetweenShards(catalog + ".*", rules.ruleOf(catalog, "*"));
+        checkFlowBetweenShards(catalog + ".*", trustedRuleOf(catalog, "*"));
     }
 
     void callProcedure(String user, CatalogSchemaRoutineName procedure) {
@@ -187,8 +189,10 @@ final class QueryGuard {
 
     private synchronized void read(String name, Rule rule) {
         if (!rule.readAt().contains(site)) {
-            throw denial(Handshake.keep(name) + rule.readAt() + ", and this cluster is at " + site
-                    + ". If a view, row filter or column mask reads it, run the statement again through the gateway.");
+            throw denialOfSource(
+                    name,
+                    Handshake.keep(name) + rule.readAt() + ", and this cluster is at " + site
+                            + ". If a view, row filter or column mask reads it, run the statement again through the gateway.");
         }
         if (!rule.equals(Rule.OPEN)) {
             sources.put(name, rule);
@@ -202,26 +206,32 @@ final class QueryGuard {
         sources.forEach((source, its) -> checkFlow(source, its, name, rule));
     }
 
-    private static void checkFlow(String source, Rule from, String target, Rule to) {
+    private void checkFlow(String source, Rule from, String target, Rule to) {
         if (!source.equals(target) && !from.mayFlowTo(to)) {
-            throw denial("deny a statement that could take " + source + " outside its allowed_sites " + from.readAt()
-                    + ", through " + target + ". Use a name with the same allowed_sites.");
+            throw denialOfSource(
+                    source,
+                    "deny a statement that could take " + source + " outside its allowed_sites " + from.readAt()
+                            + ", through " + target + ". Use a name with the same allowed_sites.");
         }
     }
 
-    private static void checkFlowBetweenShards(String table, Rule rule) {
+    private void checkFlowBetweenShards(String table, Rule rule) {
         if (!rule.mayFlowTo(rule)) {
-            throw denial("deny a statement that could move rows of " + table
-                    + " between shards whose allowed_sites differ. Delete the rows, and insert new ones.");
+            throw denialOfSource(
+                    table,
+                    "deny a statement that could move rows of " + table
+                            + " between shards whose allowed_sites differ. Delete the rows, and insert new ones.");
         }
     }
 
     /** The two may be one table, whose shards are joined with each other. */
-    private static void checkFilter(String source, Rule from, String other, Rule to) {
+    private void checkFilter(String source, Rule from, String other, Rule to) {
         if (!from.mayFlowTo(to)) {
-            throw denial("deny a statement whose dynamic filters or pushdowns could send values of " + source
-                    + " to where " + other + " is stored. Set these session properties to false: "
-                    + String.join(", ", Handshake.PUSHDOWNS) + ".");
+            throw denialOfSource(
+                    source,
+                    "deny a statement whose dynamic filters or pushdowns could send values of " + source
+                            + " to where " + other + " is stored. Set these session properties to false: "
+                            + String.join(", ", Handshake.PUSHDOWNS) + ".");
         }
     }
 
@@ -241,10 +251,18 @@ final class QueryGuard {
 
     private Rule trustedRuleOf(String catalog, String rest) {
         if (rules.mayShareStorage(catalog, rest)) {
-            throw denial("cannot tell whether " + catalog + "." + rest + " is a second name for a restricted table's"
-                    + " files. The platform team can check where it is stored, and list it in own_storage.");
+            unlisted.add(catalog + "." + rest);
         }
-        return rules.ruleOf(catalog, rest);
+        return rules.safeRuleOf(catalog, rest);
+    }
+
+    private AccessDeniedException denialOfSource(String source, String predicate) {
+        return denial(
+                !unlisted.contains(source)
+                        ? predicate
+                        : predicate + " They cannot tell whether " + source
+                                + " is a second name for a restricted table's files."
+                                + " The platform team can check where it is stored, and list it in own_storage.");
     }
 
     private String known(String catalog) {

@@ -106,6 +106,12 @@ public final class Rules {
                 && !isInOwnStorage(catalog, rest, Rules::prefixesOf);
     }
 
+    /** A name that may share storage is read as if it were every other table, while what is written to it may be as open as it says. */
+    public Rule safeRuleOf(String catalog, String rest) {
+        Rule own = ruleOf(catalog, rest);
+        return mayShareStorage(catalog, rest) ? new Rule(everythingAt, own.keptWithin()) : own;
+    }
+
     /** Whether only a wider prefix vouches for the name, so that nobody need have looked at its own location. */
     boolean isTrustedUnseen(String catalog, String rest) {
         return isLaxerThanSomeTable(catalog, rest)

@@ -128,6 +128,14 @@ class AccessChecksTest {
             iad | ann   | create hive.s.t; select glue.s.t                  | is a second name
             iad | ann   | rename glue.s.t,glue.s.checked                    | is a second name
             iad | ann   | renameSchema glue.r.-,s                           | is a second name
+            iad | ann   | select glue.s.t                                        |
+            iad | ann   | create hive.hr.t; select glue.s.t                      |
+            iad | ann   | insert glue.s.t; select hive.s.t                       |
+            iad | ann   | insert glue.s.t; select hive.hr.pay                    | take hive.hr.pay outside
+            iad | ann   | insert glue.s.t; select glue.s.u                       | is a second name
+            iad | ann   | update glue.s.t                                        | is a second name
+            iad | ann   | rename glue.s.t,glue.hr.t                              | take glue.hr.t outside
+            iad | ann   | showCreate glue.s.t; create hive.s.t                   | is a second name
             fra | ann   | select glue.s.checked; select delta.s.checked$history |
             iad | ann   | select glue.hr.t                                  |
             iad | ann   | setProperty ice.hr.t,data_location                | property data_location

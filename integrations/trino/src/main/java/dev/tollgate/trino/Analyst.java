@@ -1,0 +1,57 @@
+package dev.tollgate.trino;
+
+import java.util.Collections;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+
+/** The headers of a post by which Trino decides who sent it. With them, the router can ask Trino as that sender. */
+final class Analyst {
+    private static final String AUTHORIZATION = "Authorization";
+
+    /** Trino's header authenticator may read any header, so only those that are known to say nothing of the sender are dropped. */
+    private static final Pattern UNRELATED = Pattern.compile(
+            "(?i)x-trino-(?!user$|role$|original-).*|(content-|accept|x-forwarded-|proxy-|trace).*|host|connection|keep-alive"
+                    + "|te|trailer|transfer-encoding|upgrade|http2-settings|expect|forwarded|cookie|:.*");
+
+    private static final Pattern NAMES_A_SENDER = Pattern.compile("(?i)x-forwarded-(user|email|groups|access-token)");
+
+    private final Map<String, String> headers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    private final boolean hasTicket;
+
+    /** The router's own headers replace the client's, as they will in the gateway. */
+    Analyst(Map<String, String> clients, Map<String, String> routers) {
+        headers.putAll(clients);
+        headers.putAll(routers);
+        headers.keySet()
+                .removeIf(name -> UNRELATED.matcher(name).matches()
+                        && !NAMES_A_SENDER.matcher(name).matches());
+        hasTicket = isKerberos(headers.getOrDefault(AUTHORIZATION, ""));
+        if (hasTicket) {
+            headers.remove(AUTHORIZATION);
+        }
+    }
+
+    static boolean isKerberos(String credentialsOrChallenge) {
+        return credentialsOrChallenge.matches("(?is)negotiate( .*)?");
+    }
+
+    Map<String, String> headers() {
+        return Collections.unmodifiableMap(headers);
+    }
+
+    /** Whether the post has a Kerberos ticket. Trino takes one only once, so it is not among the headers. */
+    boolean hasTicket() {
+        return hasTicket;
+    }
+
+    boolean hasSecret() {
+        return headers.containsKey(AUTHORIZATION);
+    }
+
+    String digest() {
+        return Statement.digestOf(headers.entrySet().stream()
+                .map(header -> header.getKey() + ":" + header.getValue())
+                .reduce(String.valueOf(hasTicket), (all, one) -> all + "\n" + one));
+    }
+}

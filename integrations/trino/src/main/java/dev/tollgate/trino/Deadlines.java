@@ -1,0 +1,60 @@
+package dev.tollgate.trino;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
+
+/** A statement takes several calls to Tollgate, and the client would be patient with each anew. Here they share one patience. */
+final class Deadlines {
+    /** Tollgate did not answer in time. The call may still take effect. */
+    static final class Missed extends RoutingRefusal {
+        static final String MESSAGE = "Tollgate cannot be reached. Try again later.";
+        private static final long serialVersionUID = 1;
+
+        Missed() {
+            super(MESSAGE);
+        }
+    }
+
+    /** One statement's patience, which runs only during its calls. */
+    final class Budget {
+        private final AtomicLong leftNanos = new AtomicLong(patience.toNanos());
+
+        /** {@code waitS} is how long the call may rightly wait for room. */
+        <T> CompletableFuture<T> bound(CompletableFuture<T> call, double waitS) {
+            long startNanos = nanos.getAsLong();
+            CompletableFuture<T> bounded = call.copy();
+            dueNanos.put(bounded, startNanos + leftNanos.get() + (long) (waitS * 1e9));
+            return bounded.whenComplete((answer, fault) -> {
+                dueNanos.remove(bounded);
+                leftNanos.addAndGet(startNanos - nanos.getAsLong());
+            });
+        }
+    }
+
+    private final Duration patience;
+    private final LongSupplier nanos;
+    private final Map<CompletableFuture<?>, Long> dueNanos = new ConcurrentHashMap<>();
+
+    Deadlines(Duration patience, LongSupplier nanos) {
+        this.patience = patience;
+        this.nanos = nanos;
+    }
+
+    Budget newBudget() {
+        return new Budget();
+    }
+
+    /** Call it several times a second. */
+    void enforce() {
+        long nowNanos = nanos.getAsLong();
+        dueNanos.forEach((call, due) -> {
+            if (nowNanos - due >= 0) {
+                call.completeExceptionally(new Missed());
+            }
+        });
+    }
+}
