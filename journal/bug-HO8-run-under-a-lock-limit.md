@@ -13,6 +13,6 @@ If JNA cannot be loaded and no mark can be set either, the command is not starte
 
 **Test.** `test_run.py`: `test_a_daemon_without_the_mark_is_stopped` and `test_orphans_are_reaped_and_the_callers_own_children_are_left_alone`.
 
-**Cost.** `run` loads JNA. If a caller starts a process and then `exec`s `run`, an orphan that this process leaves later is taken for the command's.
+**Cost.** `run` loads JNA. It caused [NEW2282](bug-NEW2282-run-kills-callers-daemon.md).
 
 **What else was weighed.** A mark below the limit could be another job's too. The mark stays, since only it finds a daemon that detaches in the half second before `run` is killed.

@@ -21,6 +21,7 @@ Denying it only at the forbidden sites was not enough: at an allowed one, it cou
 A listed prefix covers future tables, so under it even an administrator may choose no location, and may call no procedure whose arguments are hidden.
 
 **Cost.** Operators must list their open tables, and `trino-rules` and the router refuse to start until there is a list. The rules' format is now 3, so the plugin must be replaced.
+[NEW2380](bug-NEW2380-no-start-without-own-storage.md) has since eased the denial and the refusal.
 The list is the operator's word, as `metastores` is. A false entry still leaks, and so does a prefix under which another engine makes tables.
 
 **Test.** `AccessChecksTest.aQueryIsHeldToTheRules`, in the rows for "is a second name" and "lists that very name". On real servers, `TrinoResidencyTrial.aSecondNameThatAnAdministratorMadeIsNotReadElsewhere`

@@ -1,6 +1,6 @@
 # KN36. The router sends a filtered Trino table to a cluster that denies it
 
-Status: open
+Status: fixed
 
 An open table has a row filter or a mask that reads a restricted one. The router may pick a cluster outside the restricted table's sites, which denies the statement. Nothing leaks.
 
@@ -8,10 +8,15 @@ An open table has a row filter or a mask that reads a restricted one. The router
 
 **Cause.** The router does not see filters and masks. See [the design](trino-residency.md).
 
-**Fix, in part.** `Denials` learns the restricted table from Trino's event, so the same user's next statement on those tables goes to an allowed cluster. A filter that applies to the router's own user too is already seen by its probe.
+**First fix, in part.** `Denials` learns the restricted table from Trino's event, so the next try goes to an allowed cluster. The first was still denied.
 
-**Test.** `RoutingByAllowedSitesTest.aStatementWhoseRowFilterWasDeniedGoesToAnAllowedClusterNextTime`.
+**Fix.** The router sends each table's probe as the analyst, with the credentials that it has since [KN46](bug-KN46-unstarted-statement-billed.md), so Trino applies her filters and masks.
+A statement on a system table or an older version is also analyzed whole, by `DESCRIBE OUTPUT`.
 
-**Why the rest stays.** The first try is still denied. A filter can depend on the analyst's own credentials, which the router lacks, and using only sites that every table allows would end placement.
+**Test.** `RoutingByAllowedSitesTest.aStatementWhoseRowFilterReadsARestrictedTableGoesToAnAllowedClusterAtOnce` and `aDenialThatOnlyTheWholeStatementShowsIsAvoided`. On real servers, the rows of `filtered` and `masked` in
+`TrinoResidencyTrial.ordinaryStatementsAreRoutedToAClusterThatRunsThem`. The bug's script passed too, and so did its case with HTTPS and passwords.
 
-**Expected failure.** `testing/bugs/run --scripts KN36`.
+**Cost.** The probes show under the analyst's name and use her resource group. If that is full, they delay her statement by 2 to 3 s. What is left is [NEW2381](bug-NEW2381-credentials-that-cannot-be-tried.md).
+
+**What else was weighed.** Using only sites that every table allows would end placement. The plugin could have the probe analyzed as another user, by a row filter with that identity, but that is impersonation behind the operator's back, and knows no token's groups.
+Analyzing every statement whole would be exact, but would keep each long text several times in Trino's history.

@@ -1,6 +1,6 @@
 # NEW2282. `run` kills a daemon of its caller's background work
 
-Status: open
+Status: fixed
 
 A script runs `sh backup.sh & exec tollgate run ...`. While the command runs, backup.sh starts a daemon and exits. `run` kills the backup, and exits with 0.
 
@@ -11,6 +11,11 @@ A script runs `sh backup.sh & exec tollgate run ...`. While the command runs, ba
 **What was tried.** If `run` had inherited children, it spared an orphan with the caller's environment. On a busy machine, it then missed a daemon of the command though the caller had no work, probably because it counted its own watchdog as inherited.
 Work past its lease is the worse fault, so that was undone.
 
-**Cure, not tried.** Let a child of `run`, which inherits no children, be the subreaper.
+**Fix.** If the launcher's process has children, or is a container's first, it starts `run` in a new child and stays behind to pass on signals and the status. The caller's work is then no descendant of the subreaper, so nothing has to be guessed.
+A third shell kills `run` if the one that stayed is killed.
 
-**Expected failure.** `test_run.py`: `test_a_daemon_that_the_callers_own_work_leaves_later_is_left_alone`.
+**Test.** `test_run.py`: `test_a_daemon_that_the_callers_own_work_leaves_later_is_left_alone`. The tests of signals and unmarked daemons run in both ways, and the whole file passed once in both.
+
+**Cost.** Two more shells in that case. SIGSTOP to the first process alone does not stop `run`.
+
+**What else was weighed.** The shell that starts the command could be the subreaper, but bash cannot call `prctl`. A mark on the caller's processes would be lost through `sudo`.

@@ -7,7 +7,7 @@ import socket
 import subprocess
 import sys
 import uuid
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import ExitStack, suppress
 from pathlib import Path
 from typing import Any
@@ -23,8 +23,8 @@ until [ -e pid ]; do sleep 0.1; done; """
 
 
 class Run:
-    def __init__(self, url: str, folder: Path, stack: ExitStack) -> None:
-        self.folder, self.stack = folder, stack
+    def __init__(self, url: str, folder: Path, stack: ExitStack, prepare: Callable[[], None]) -> None:
+        self.folder, self.stack, self.prepare = folder, stack, prepare
         self.client = Client(url, patience_s=LONGEST_WAIT_S)
         self.words = [str(TOLLGATE), "run", "--patience", str(LONGEST_WAIT_S), "--url", url, "query.json", "--"]
         self.query: Query = {
@@ -38,7 +38,7 @@ class Run:
     def start(self, *command: str | bytes, **options: Any) -> "subprocess.Popen[bytes]":
         (self.folder / "query.json").write_text(json.dumps(self.query))
         options = {"stdin": subprocess.DEVNULL, "stdout": subprocess.PIPE, **options}
-        process = subprocess.Popen([*self.words, *command], cwd=self.folder, preexec_fn=as_a_job, **options)
+        process = subprocess.Popen([*self.words, *command], cwd=self.folder, preexec_fn=self.prepare, **options)
         self.stack.callback(kill, -self.stack.enter_context(process).pid)
         return process
 
@@ -64,15 +64,26 @@ def as_a_job() -> None:
     signal.signal(signal.SIGINT, signal.SIG_DFL)
 
 
+def as_a_job_with_a_child() -> None:
+    as_a_job()
+    if os.fork() == 0:
+        os.closerange(0, 1024)
+        os.execlp("sleep", "sleep", "1000")
+
+
 def kill(pid: int) -> None:
     with suppress(ProcessLookupError):
         os.kill(pid, signal.SIGKILL)
 
 
 @pytest.fixture
-def run(nodes: list[dict[str, Any]], tmp_path: Path) -> Iterator[Run]:
+def run(nodes: list[dict[str, Any]], tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Run]:
     with ExitStack() as stack:
-        yield Run(nodes[0]["url"], tmp_path, stack)
+        yield Run(nodes[0]["url"], tmp_path, stack, getattr(request, "param", as_a_job))
+
+
+# If its process has a child already, the launcher starts `run` in another.
+in_both_ways = pytest.mark.parametrize("run", [as_a_job, as_a_job_with_a_child], indirect=True)
 
 
 @pytest.mark.parametrize("locale", ["C", "C.UTF-8"])
@@ -108,6 +119,7 @@ def test_the_command_shares_positions_locks_and_sockets_with_its_caller(run: Run
     assert ours.recv(100, socket.MSG_DONTWAIT) == b"sent\n"
 
 
+@in_both_ways
 def test_the_command_is_started_as_it_would_be_without_run(run: Run) -> None:
     """Bash has its own use for each of these variables."""
     options = "allexport:errexit:monitor:noclobber:noglob:nounset:pipefail:xtrace"
@@ -159,6 +171,7 @@ def test_a_command_that_cannot_start_is_cancelled(run: Run, command: str, status
     assert run.state() == "cancelled"
 
 
+@in_both_ways
 def test_a_commands_status_outlasts_its_files(run: Run) -> None:
     assert run.start("sh", "-c", 'rm -r "${TOLLGATE_DOWN_FILE%/*}"; exit 127').wait(LONGEST_WAIT_S) == 127
     assert run.state() == "completed"
@@ -182,6 +195,7 @@ def test_what_a_command_leaves_running_is_stopped_before_the_query_is_completed(
 
 # The second is what sudo does, through pam_limits.
 @pytest.mark.parametrize(("caller", "command"), [("ulimit -x 65536", ":"), (":", "ulimit -S -x hard")])
+@in_both_ways
 def test_a_daemon_without_the_mark_is_stopped(run: Run, caller: str, command: str) -> None:
     run.words[:0] = ["bash", "-ec", caller + '; exec "$@"', "caller"]
     run.start("bash", "-ec", f"{command}; {DAEMON}")
@@ -196,7 +210,6 @@ def test_orphans_are_reaped_and_the_callers_own_children_are_left_alone(run: Run
     assert lives(run.daemon())
 
 
-@pytest.mark.xfail(reason="NEW2282: run takes every later orphan for the command's")
 def test_a_daemon_that_the_callers_own_work_leaves_later_is_left_alone(run: Run) -> None:
     helper = "until [ -e started ]; do sleep 0.1; done; (sleep 1000 & echo $! >pid.new); mv pid.new pid"
     run.words[:0] = ["bash", "-c", f'({helper}) >/dev/null & exec "$@"', "caller"]
@@ -218,6 +231,7 @@ def test_work_that_cannot_be_killed_keeps_its_room(run: Run) -> None:
     run.client.cancel(run.query["id"])
 
 
+@in_both_ways
 def test_ctrl_c_stops_everything_and_cancels(run: Run) -> None:
     process = run.start("sh", "-c", "trap 'exit 0' INT; " + DAEMON + "sleep 1000 & wait")
     daemon = run.daemon()
@@ -234,6 +248,7 @@ def test_a_kill_of_the_whole_group_leaves_the_watchdog(run: Run) -> None:
     until(lambda: not lives(daemon))
 
 
+@in_both_ways
 def test_a_kill_during_the_grace_leaves_the_watchdog(run: Run) -> None:
     process = run.start("sh", "-c", "trap 'sleep 1; touch asked' TERM; " + DAEMON + "while :; do sleep 0.1; done")
     daemon = run.daemon()

@@ -1,6 +1,6 @@
-"""KN46. A statement that never starts has its lease cancelled, but its bill stays on its user's budget.
+"""NEW2383. A statement that never starts has its lease cancelled, but its bill stays on its user's budget.
 
-A bad password is one way not to start. Here, the client only never follows its post. CONTROL=1 posts nothing.
+The client never follows its post. CONTROL=1 posts nothing.
 """
 
 from rig.trino import TWO_SITES, Trino

@@ -1,5 +1,7 @@
 package dev.tollgate.trino;
 
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
@@ -45,8 +47,25 @@ final class Analyst {
         return hasTicket;
     }
 
-    boolean hasSecret() {
-        return headers.containsKey(AUTHORIZATION);
+    /** Trino refuses a password over plain HTTP, and ignores other credentials there. A malformed one counts too. */
+    boolean hasPassword() {
+        String[] words = headers.getOrDefault(AUTHORIZATION, "").split(" ", 2);
+        if (words.length < 2 || !words[0].equalsIgnoreCase("Basic")) {
+            return false;
+        }
+        try {
+            return !new String(Base64.getDecoder().decode(words[1].strip()), StandardCharsets.ISO_8859_1)
+                    .matches("[^:]+:?");
+        } catch (IllegalArgumentException malformed) {
+            return true;
+        }
+    }
+
+    /** Only the user and roles, which are no secret. */
+    Map<String, String> names() {
+        Map<String, String> names = new TreeMap<>(headers);
+        names.keySet().removeIf(name -> !name.matches("(?i)x-trino-.*"));
+        return names;
     }
 
     String digest() {

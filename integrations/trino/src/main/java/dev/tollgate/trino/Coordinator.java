@@ -67,6 +67,9 @@ interface Coordinator {
     /** Whether Tollgate's rules there deny that table or view, or any that it or the analyst's filters and masks on it read. */
     CompletableFuture<Boolean> deniesReading(String name, Analyst analyst);
 
+    /** Whether those rules keep a table that the whole statement would read to other sites. It is only analyzed. */
+    CompletableFuture<Boolean> deniesRunning(Statement statement, Analyst analyst);
+
     /** Its {@code query.max-run-time}, by a query that needs nothing but a worker. Fails if that has not ended in a minute. */
     CompletableFuture<String> maxRunTime();
 }

@@ -55,6 +55,16 @@ final class CoordinatorHttp {
                 options, new PoolOptions().setHttp1MaxSize(CONNECTIONS).setMaxWaitQueueSize(MAX_WAITING));
     }
 
+    private CoordinatorHttp(URI url, HttpClient http) {
+        this.url = url;
+        this.http = http;
+    }
+
+    /** For another address, and with no credentials. */
+    CoordinatorHttp at(URI other) {
+        return new CoordinatorHttp(other, http);
+    }
+
     /** With none of the router's credentials. */
     static CoordinatorHttp anonymous(Vertx vertx, RouterConfig.Cluster cluster, Path folder) throws IOException {
         return new CoordinatorHttp(

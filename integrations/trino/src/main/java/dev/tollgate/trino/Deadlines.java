@@ -1,6 +1,8 @@
 package dev.tollgate.trino;
 
 import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,12 +37,15 @@ final class Deadlines {
         }
     }
 
+    /** However little patience a client has, it waits for its first try. */
+    private static final Duration ONE_TRY = Duration.ofSeconds(5);
+
     private final Duration patience;
     private final LongSupplier nanos;
     private final Map<CompletableFuture<?>, Long> dueNanos = new ConcurrentHashMap<>();
 
     Deadlines(Duration patience, LongSupplier nanos) {
-        this.patience = patience;
+        this.patience = Collections.max(List.of(patience, ONE_TRY));
         this.nanos = nanos;
     }
 

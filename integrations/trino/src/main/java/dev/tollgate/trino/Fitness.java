@@ -32,7 +32,11 @@ record Fitness(Residency residency, Function<String, SiteWatch> watches) {
             if (statement.seesThroughViews()
                     && !manned.isEmpty()
                     && !residency.everythingAt().contains(site)) {
-                names.tables().forEach(name -> checks.add(avoidDenial(watch.coordinator, name, analyst)));
+                names.tables()
+                        .forEach(name -> checks.add(avoidDenial(watch.coordinator.deniesReading(name, analyst), name)));
+                if (statement.readsMoreThanTodaysTables()) {
+                    checks.add(avoidDenial(watch.coordinator.deniesRunning(statement, analyst), "the statement"));
+                }
             }
             return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new));
         });
@@ -49,16 +53,12 @@ record Fitness(Residency residency, Function<String, SiteWatch> watches) {
     }
 
     /** A view or filter may read a table that the cluster would deny. This only saves a failure, so no answer is no objection. */
-    private static CompletableFuture<?> avoidDenial(Coordinator coordinator, String name, Analyst analyst) {
-        return coordinator
-                .deniesReading(name, analyst)
-                .exceptionally(fault -> false)
-                .thenAccept(denied -> {
-                    if (denied) {
-                        throw new RoutingRefusal(
-                                "its rules for allowed_sites deny " + name + ", or a table that it reads");
-                    }
-                });
+    private static CompletableFuture<?> avoidDenial(CompletableFuture<Boolean> probe, String name) {
+        return probe.exceptionally(fault -> false).thenAccept(denied -> {
+            if (denied) {
+                throw new RoutingRefusal("its rules for allowed_sites deny " + name + ", or a table that it reads");
+            }
+        });
     }
 
     private static CompletableFuture<List<String>> passing(

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,11 +66,13 @@ final class HttpCoordinator implements Coordinator {
     /** Trino 469 and older read one {@code state} and ignore the rest, so the filter is not trusted until it is proven. */
     private volatile boolean filtersByAllStates;
 
-    HttpCoordinator(Vertx vertx, RouterConfig.Cluster cluster, Path folder) throws IOException {
+    /** {@code backend} gives the URL by which the gateway reaches it, if that is known. */
+    HttpCoordinator(Vertx vertx, RouterConfig.Cluster cluster, Path folder, Supplier<@Nullable String> backend)
+            throws IOException {
         site = cluster.site();
         http = CoordinatorHttp.to(vertx, cluster, folder);
         probes = new Probes(CoordinatorHttp.to(vertx, cluster, folder));
-        analysts = new AnalystProbes(cluster.url(), CoordinatorHttp.anonymous(vertx, cluster, folder));
+        analysts = new AnalystProbes(cluster.url(), CoordinatorHttp.anonymous(vertx, cluster, folder), backend);
     }
 
     @Override
@@ -115,6 +118,11 @@ final class HttpCoordinator implements Coordinator {
     @Override
     public CompletableFuture<Boolean> deniesReading(String name, Analyst analyst) {
         return standard(analysts.deniesReading(name, analyst).recover(noAnswer -> probes.deniesReading(name)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deniesRunning(Statement statement, Analyst analyst) {
+        return standard(analysts.deniesRunning(statement, analyst));
     }
 
     @Override

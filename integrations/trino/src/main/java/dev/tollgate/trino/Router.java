@@ -48,7 +48,7 @@ final class Router {
     static final String USER = "X-Trino-User";
     static final String ORIGINAL_USER = "X-Trino-Original-User";
     static final String SESSION = "X-Trino-Session";
-    private static final String PREPARED = "X-Trino-Prepared-Statement";
+    static final String PREPARED = "X-Trino-Prepared-Statement";
 
     /**
      * A post that names no user goes on with no lease, so that Trino can challenge it to sign in. If it has credentials that
@@ -161,6 +161,7 @@ final class Router {
             watch.tellHeirs();
         }
         deadlines.enforce();
+        signIns.turns.advance();
         gate.advance();
     }
 
@@ -175,6 +176,7 @@ final class Router {
         if (id.equals(NOT_SIGNED_IN) && failure.contains(NOT_SIGNED_IN)) {
             signIns.misjudged(event.at("/context/user").asText());
         } else if (id.startsWith(TICKET_PREFIX)) {
+            signIns.turns.vouchFor(id);
             gate.vouchFor(id);
         } else if (event.has("endTime")
                 && LeaseIds.isOwn(id)
@@ -186,7 +188,10 @@ final class Router {
                 var unused = watch(transactionSite())
                         .coordinator
                         .transactionStartedBy(queryId)
-                        .thenAccept(gate::vouchForTransaction);
+                        .thenAccept(transaction -> {
+                            signIns.turns.vouchForTransaction(transaction);
+                            gate.vouchForTransaction(transaction);
+                        });
             }
             boolean finished =
                     event.path("metadata").path("queryState").asText().equals("FINISHED");
@@ -247,10 +252,11 @@ final class Router {
     }
 
     private CompletableFuture<Route> signIn(Post post, List<String> able) {
-        return signIns.allRefuse(post.statement.user(), post.analyst, able)
+        return signIns.allRefuse(post.sender, post.ticket(), post.transaction, post.analyst, able)
                 .thenCompose(refused -> refused
                         ? stillEnforces(able.get(0)).thenApply(yes -> sendToBeRefused(post, able.get(0)))
-                        : inheritOrEnter(post, able));
+                        : inheritOrEnter(post, able))
+                .exceptionallyCompose(fault -> sendToFailIfCrowded(post, able.get(0), fault));
     }
 
     private static Route sendToBeRefused(Post post, String site) {
@@ -324,10 +330,14 @@ final class Router {
         return post.patience
                 .bound(leases.capacities(), 0)
                 .thenCompose(capacities -> enter(post, able, capacities))
-                // A failure at Trino would abort the transaction, and Trino checks no property when one starts.
-                .exceptionallyCompose(fault -> Faults.cause(fault) instanceof StartGate.Crowded && !post.ofTransaction()
-                        ? stillEnforces(able.get(0)).thenApply(yes -> sendToFail(post, able.get(0)))
-                        : CompletableFuture.failedFuture(fault));
+                .exceptionallyCompose(fault -> sendToFailIfCrowded(post, able.get(0), fault));
+    }
+
+    private CompletableFuture<Route> sendToFailIfCrowded(Post post, String site, Throwable fault) {
+        // A failure at Trino would abort the transaction, and Trino checks no property when one starts.
+        return Faults.cause(fault) instanceof StartGate.Crowded && !post.ofTransaction()
+                ? stillEnforces(site).thenApply(yes -> sendToFail(post, site))
+                : CompletableFuture.failedFuture(fault);
     }
 
     private static Route sendToFail(Post post, String site) {

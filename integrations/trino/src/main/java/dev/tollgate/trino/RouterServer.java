@@ -29,7 +29,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,9 +88,11 @@ public final class RouterServer implements AutoCloseable {
             throws IOException {
         Duration startTimeout = config.startTimeout();
         String authority = read(folder, config.security().authority()).toString();
+        GatewayGroups groups = watchGateway(config.gateway(), folder);
         StartGate gate = new StartGate(watches.keySet(), BootClock::nanos);
         for (RouterConfig.Cluster cluster : config.clusters()) {
-            Coordinator coordinator = new HttpCoordinator(vertx, cluster, folder);
+            Coordinator coordinator = new HttpCoordinator(
+                    vertx, cluster, folder, () -> groups == null ? null : groups.backendOf(cluster.site()));
             watches.put(
                     cluster.site(),
                     new SiteWatch(cluster, authority, coordinator, leases, gate, startTimeout, BootClock::nanos));
@@ -107,7 +108,7 @@ public final class RouterServer implements AutoCloseable {
                 sizes,
                 gate,
                 watches,
-                switchedOn(config.gateway(), folder),
+                groups == null ? site -> true : groups,
                 patience,
                 BootClock::nanos);
         try {
@@ -128,10 +129,11 @@ public final class RouterServer implements AutoCloseable {
         LOG.info("Routing at https://{}/route", config.listen());
     }
 
-    private Predicate<String> switchedOn(RouterConfig.@Nullable Gateway gateway, Path folder) throws IOException {
+    private @Nullable GatewayGroups watchGateway(RouterConfig.@Nullable Gateway gateway, Path folder)
+            throws IOException {
         if (gateway == null) {
             LOG.warn("No gateway is configured, so statements will also go to a cluster that is switched off there");
-            return site -> true;
+            return null;
         }
         Path authority = gateway.authority() == null ? null : folder.resolve(gateway.authority());
         GatewayGroups groups = new GatewayGroups(new CoordinatorHttp(vertx, gateway.url(), authority));

@@ -1,6 +1,7 @@
 package dev.tollgate.trino;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tollgate.model.Catalog;
 import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
@@ -154,6 +155,15 @@ record Statement(
     /** Whether Trino checks the tables behind the views that it names. A broken view can still be dropped. */
     boolean seesThroughViews() {
         return !touchesOnlyMetadata() || type.matches("ShowStats|Explain|CreateView");
+    }
+
+    /** Trino's own tables can have filters too, and a table's older version can have other columns, with other masks. */
+    boolean readsMoreThanTodaysTables() {
+        return tables.stream().anyMatch(Catalog::isMetadata)
+                || OmittedTables.TOKEN
+                        .matcher(sql)
+                        .results()
+                        .anyMatch(word -> word.group().equalsIgnoreCase("of"));
     }
 
     private static String decoded(String text) {

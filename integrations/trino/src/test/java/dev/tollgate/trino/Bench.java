@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
 
 /** A router with fakes on both sides, and a clock that the test moves. */
 final class Bench {
@@ -63,6 +64,9 @@ final class Bench {
 
         /** It takes any other credentials, and none. */
         final Set<String> badCredentials = new HashSet<>(Set.of(WRONG_PASSWORD.get("Authorization")));
+
+        /** Each check of credentials waits for one. */
+        Supplier<CompletableFuture<Boolean>> directory = () -> CompletableFuture.completedFuture(true);
 
         Node node;
 
@@ -150,9 +154,14 @@ final class Bench {
         }
 
         @Override
+        public CompletableFuture<Boolean> deniesRunning(Statement statement, Analyst analyst) {
+            return deniesReading(statement.sql(), analyst);
+        }
+
+        @Override
         public CompletableFuture<Boolean> refuses(Analyst analyst) {
-            return answer.thenApply(
-                    go -> badCredentials.contains(analyst.headers().get("Authorization")));
+            return answer.thenCompose(go -> directory.get())
+                    .thenApply(go -> badCredentials.contains(analyst.headers().get("Authorization")));
         }
 
         @Override

@@ -113,12 +113,37 @@ class HttpCoordinatorTest {
     }
 
     @Test
-    void aPasswordIsNotSentToAnotherHostInTheClear() {
-        AnalystProbes withNoConnections = new AnalystProbes(URI.create("http://fra"), null);
+    void aPasswordIsNotSentToAnotherHostInTheClear() throws IOException {
+        URI local = listening(request -> {
+            posted.add(request.getHeader(Router.USER) + " " + request.getHeader("Authorization"));
+            request.response().end("{\"id\": \"q\"}");
+        });
+        AnalystProbes asIfRemote =
+                new AnalystProbes(URI.create("http://fra"), new CoordinatorHttp(vertx, local, null), () -> null);
 
-        assertThat(withNoConnections.refuses(ann("Basic wrong")).result()).isFalse();
-        assertThat(withNoConnections.deniesReading("c.s.t", ann("Basic wrong")).cause())
-                .hasMessageContaining("encrypted");
+        assertThat(asIfRemote.refuses(ann("Basic wrong")).await()).isFalse();
+        assertThat(asIfRemote.deniesReading("c.s.t", ann("Basic wrong")).await())
+                .isFalse();
+        assertThat(posted).containsExactly("ann null");
+    }
+
+    /** The first credentials are "ann:", with no password. A status of 0 stands for a backend that is not known. */
+    @ParameterizedTest
+    @CsvSource({"Basic YW5uOg==, 200, false", "Bearer b, 403, true", "Bearer b, 0, false", "Basic YW5uOng=, 200, true"})
+    void aPostThatOnlyTheGatewaysPlainPortTakesIsNotRefused(String credentials, int status, boolean refused)
+            throws IOException {
+        URI secure = listening(request -> request.response().setStatusCode(401).end());
+        URI plain = listening(request -> {
+            posted.add(String.valueOf(request.getHeader("Authorization")));
+            request.response().setStatusCode(status).end(failure("mismatched input"));
+        });
+        AnalystProbes asIfSecure = new AnalystProbes(
+                URI.create("https://fra"),
+                new CoordinatorHttp(vertx, secure, null),
+                () -> status == 0 ? null : plain.toString());
+
+        assertThat(asIfSecure.refuses(ann(credentials)).await()).isEqualTo(refused);
+        assertThat(posted).doesNotContain(credentials);
     }
 
     private static Analyst ann(String credentials) {
@@ -143,15 +168,17 @@ class HttpCoordinatorTest {
     }
 
     private Coordinator handling(Handler<HttpServerRequest> handler) throws IOException {
+        return new HttpCoordinator(
+                vertx, new RouterConfig.Cluster("fra", listening(handler), "t", null, null), Path.of(""), () -> null);
+    }
+
+    private URI listening(Handler<HttpServerRequest> handler) {
         int port = vertx.createHttpServer()
                 .requestHandler(handler)
                 .listen(0, "127.0.0.1")
                 .await()
                 .actualPort();
-        return new HttpCoordinator(
-                vertx,
-                new RouterConfig.Cluster("fra", URI.create("http://127.0.0.1:" + port), "t", null, null),
-                Path.of(""));
+        return URI.create("http://127.0.0.1:" + port);
     }
 
     private static String list(HttpServerRequest request, Reads reads) {

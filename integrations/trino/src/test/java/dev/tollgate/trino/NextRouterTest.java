@@ -3,6 +3,7 @@ package dev.tollgate.trino;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Lease;
+import dev.tollgate.testing.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
@@ -44,6 +45,18 @@ class NextRouterTest {
     void aRouterWithANewAuthorityReleasesAStatementThatNeverStarted() {
         String id = bench.admit();
         bench.identity = "the same clusters under a new authority";
+        bench.restart();
+        bench.pass(600);
+
+        assertThat(bench.leases.states.get(id)).isEqualTo(Lease.State.CANCELLED);
+    }
+
+    @Test
+    @KnownBug("NEW2382")
+    void aRouterWithANewAuthorityReleasesALeaseForACoordinatorThatWasReplaced() {
+        String id = bench.admit();
+        bench.identity = "a new authority";
+        bench.fra.node = new Coordinator.Node("test", "a new pod", "its new address");
         bench.restart();
         bench.pass(600);
 

@@ -192,6 +192,17 @@ class RoutingByAllowedSitesTest {
                 .endsWith("iad");
     }
 
+    @ParameterizedTest
+    @CsvSource({
+        "TABLE system.runtime.nodes, system.runtime.nodes",
+        "SELECT * FROM orders FOR VERSION AS OF 1, hive.sales.orders"
+    })
+    void aDenialThatOnlyTheWholeStatementShowsIsAvoided(String sql, String table) {
+        bench.fra.deniedViews.add(sql);
+
+        assertThat(bench.route(request("Query", sql, table)).routingGroup()).endsWith("iad");
+    }
+
     private static String encoded(String sql) {
         return URLEncoder.encode(sql, StandardCharsets.UTF_8);
     }

@@ -3,7 +3,9 @@ package dev.tollgate.trino;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayDeque;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -56,6 +58,28 @@ class SignInsTest {
         bench.router.event(event);
 
         post("Query");
+        assertThat(bench.leases.asked).hasSize(1);
+    }
+
+    @Test
+    void aFloodThatOutrunsTrinosChecksDoesNotHoldUpAnotherAddress() {
+        Queue<CompletableFuture<Boolean>> checks = new ArrayDeque<>();
+        bench.fra.directory = () -> {
+            CompletableFuture<Boolean> check = new CompletableFuture<>();
+            checks.add(check);
+            return check;
+        };
+        for (int each = 0; each < 900; each++) {
+            ObjectNode bad = Bench.request("Query", "").put("remoteAddr", "elsewhere");
+            bad.withObject("/trinoRequestUser").put("user", "user" + each);
+            var unused = bench.post(bad, Bench.WRONG_PASSWORD);
+        }
+        CompletableFuture<Router.Route> real = bench.post(Bench.request("Query", ""), Map.of());
+        for (int each = 0; each < 30; each++) {
+            checks.remove().complete(true);
+        }
+
+        assertThat(real).isDone();
         assertThat(bench.leases.asked).hasSize(1);
     }
 

@@ -201,6 +201,9 @@ class TrinoResidencyTrial {
                 .isEqualTo("[[2]]");
         assertThat(trino.runAt("fra", sql, USER, "masked").error()).contains(KEPT);
         assertThat(trino.runAt("iad", sql, USER, "masked").rows()).isEqualTo("[[42,2]]");
+        assertThat(trino.run(sql.replace("*", "h.*") + " h, hive.open.wide", USER, "masked")
+                        .rows())
+                .isEqualTo("[[42,2]]");
     }
 
     @Test
@@ -338,6 +341,7 @@ class TrinoResidencyTrial {
             iad | filtered | TABLE hive.hr.t
             iad | filtered | TABLE hive.open.t
             iad | masked   | TABLE hive.open.t
+            iad | filtered | TABLE system.runtime.nodes
             """)
     void ordinaryStatementsAreRoutedToAClusterThatRunsThem(String site, String user, String sql) throws Exception {
         Result result = trino.run(sql, USER, user);
