@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** What one admitted query may read at this site. It reads no clock, and any thread may use it. */
@@ -56,7 +57,7 @@ final class Permit {
         }
 
         /** Call {@link #opened} once the read's size is known. */
-        ReadRoute open(long repeatedBytes) {
+        ReadRoute open(String file, @Nullable String range) {
             List<ReadRoute.Stop> stops = new ArrayList<>();
             for (Link link : links) {
                 if (!link.planned) {
@@ -66,19 +67,19 @@ final class Permit {
                 var allowance = new ReadRoute.Allowance(link.allowedBytes, link.delivered.sum());
                 stops.add(new ReadRoute.Stop(link.from, null, link.floorBytesPerS, allowance));
             }
-            long usedBytes = Math.max(0, traffic.chargedBytes() - recent.excusable(repeatedBytes, allowedBytes));
+            long usedBytes = Math.max(0, traffic.chargedBytes() - recent.excusable(file, range, allowedBytes));
             stops.add(new ReadRoute.Stop(site, null, 0, new ReadRoute.Allowance(allowedBytes, usedBytes)));
             opening.incrementAndGet();
             return ReadRoute.of(id, tenant, stops).ranked(rank).tallied(traffic.tally(recent.anyResumed()));
         }
 
-        RecentReads recentReads() {
-            return recent;
-        }
-
-        /** Returns how many of those bytes are not to be charged again. */
-        long excuse(String file, @Nullable String range, int version) {
-            return links.isEmpty() ? 0 : recent.excuse(file, range, version, allowedBytes);
+        /** Charges what the read does not repeat. Call the result at its end, with the bytes that it did not send. */
+        LongConsumer chargeRead(String file, @Nullable String range, int version, ByteRange asked) {
+            if (links.isEmpty() || asked.length() == 0) {
+                return unsent -> {};
+            }
+            RecentReads.Sent read = recent.begin(file, range, version, asked, allowedBytes, this::charge);
+            return unsent -> refund(recent.end(read, unsent));
         }
 
         /** The site whose copy it reads. */

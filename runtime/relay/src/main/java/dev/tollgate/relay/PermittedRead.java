@@ -44,8 +44,7 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
 
     /** The reader's next request may reach another copy, so with several it needs an ETag that they can share. */
     private Future<Content> open(Permit.Route route, boolean severalCopies) {
-        RecentReads.Resumption resumed = route.recentReads().resumedBy(path, request.getHeader("Range"));
-        Read asked = Read.of(request, route.open(resumed == null ? 0 : resumed.repeatedBytes()), path);
+        Read asked = Read.of(request, route.open(path, request.getHeader("Range")), path);
         Read read = severalCopies ? asked : asked.ofOneCopy();
         return Future.succeededFuture()
                 .compose(nothing -> {
@@ -75,23 +74,13 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
 
     private Content charged(Content content, long bytes, Permit.Route route) {
         int version = content.headers().getOrDefault("ETag", "").hashCode();
-        long free =
-                content.status() == 206 ? Math.min(bytes, route.excuse(path, request.getHeader("Range"), version)) : 0;
+        String range = content.status() == 206 ? request.getHeader("Range") : null;
+        ByteRange asked = new ByteRange(ByteRange.startOf(content.headers().get("Content-Range")), bytes);
         try {
-            route.charge(bytes - free);
+            return content.metered(bytes, route::delivered, route.chargeRead(path, range, version, asked));
         } catch (ReadRefusal refusal) {
             content.body().close();
             throw refusal;
         }
-        ByteRange asked = new ByteRange(ByteRange.startOf(content.headers().get("Content-Range")), bytes);
-        // A retry can arrive before the news that its reader has left this read.
-        var sent = new RecentReads.Sent(path.hashCode(), version, asked, bytes, true);
-        if (bytes > 0) {
-            route.recentReads().add(sent);
-        }
-        return content.metered(
-                bytes,
-                route::delivered,
-                unsent -> route.refund(Math.min(route.recentReads().end(sent, unsent), bytes - free)));
     }
 }

@@ -3,26 +3,81 @@ package dev.tollgate.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
+/** The file has 100 bytes. */
 class RecentReadsTest {
+    private static final long ALLOWANCE = 125;
+
     private final RecentReads reads = new RecentReads();
-    private final RecentReads.Sent first = new RecentReads.Sent("file".hashCode(), 7, new ByteRange(0, 100), 100, true);
+    private long charged;
 
     @Test
     void whatIsExcusedWhileAReadIsOpenIsNotGivenBackAgainAtItsEnd() {
-        reads.add(first);
+        RecentReads.Sent first = read(0, 7);
+        read(1, 7);
 
-        assertThat(reads.excuse("file", "bytes=1-", 7, 1000)).isEqualTo(99);
+        assertThat(charged).isEqualTo(100);
         assertThat(reads.end(first, 95)).isZero();
     }
 
     @Test
     void afterAReadsEndOnlyWhatItSentIsExcused() {
-        reads.add(first);
-        assertThat(reads.resumedBy("file", "bytes=1-")).isNotNull();
+        assertThat(reads.end(read(0, 7), 95)).isEqualTo(95);
+        read(1, 8);
+        assertThat(charged).isEqualTo(100 + 99);
+        read(1, 7);
+        assertThat(charged).isEqualTo(100 + 99 + 95);
+    }
 
-        assertThat(reads.end(first, 95)).isEqualTo(95);
-        assertThat(reads.excuse("file", "bytes=1-", 8, 1000)).isZero();
-        assertThat(reads.excuse("file", "bytes=1-", 7, 1000)).isEqualTo(4);
+    /** Each broken read has sent 3 bytes more than its reader got. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 3})
+    void aReaderThatResumesTwicePaysOnceHoweverLateTheFirstBreakIsSeen(int seenAtStep) {
+        RecentReads.Sent first = read(0, 7);
+        RecentReads.Sent latest = first;
+        for (int step = 0; step < 4; step++) {
+            charged -= step == seenAtStep ? reads.end(first, 87) : 0;
+            if (step == 1) {
+                charged -= reads.end(latest, 77);
+            } else if (step < 3) {
+                latest = read(step == 0 ? 10 : 20, 7);
+            }
+            assertThat(charged).isBetween(0L, 100L);
+        }
+        assertThat(charged).isEqualTo(100);
+    }
+
+    @Test
+    void aChainOfAbandonedReadsMakesNoByteFree() {
+        RecentReads.Sent first = read(0, 7);
+        RecentReads.Sent second = read(60, 7);
+        RecentReads.Sent third = read(61, 7);
+        charged -= reads.end(second, 39) + reads.end(third, 0) + reads.end(first, 99);
+
+        assertThat(charged).isEqualTo(1 + 1 + 39);
+    }
+
+    @Test
+    void aReadThatStaysOpenExcusesOnlyOneAllowance() {
+        read(0, 7);
+        for (int copy = 0; copy < 10; copy++) {
+            RecentReads.Sent abandoned = read(49, 7);
+            RecentReads.Sent whole = read(50, 7);
+            charged -= reads.end(abandoned, 51) + reads.end(whole, 0);
+        }
+
+        assertThat(charged).isGreaterThanOrEqualTo(100 + 10 * 50 - ALLOWANCE);
+    }
+
+    private RecentReads.Sent read(long from, int version) {
+        return reads.begin(
+                "file",
+                "bytes=" + from + "-",
+                version,
+                new ByteRange(from, 100 - from),
+                ALLOWANCE,
+                bytes -> charged += bytes);
     }
 }
