@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,13 +61,18 @@ final class HttpCoordinator implements Coordinator {
     /** With connections of their own, so that they delay no list and no kill. */
     private final Probes probes;
 
+    private final AnalystProbes analysts;
+
     /** Trino 469 and older read one {@code state} and ignore the rest, so the filter is not trusted until it is proven. */
     private volatile boolean filtersByAllStates;
 
-    HttpCoordinator(Vertx vertx, RouterConfig.Cluster cluster, Path folder) throws IOException {
+    /** {@code backend} gives the URL by which the gateway reaches it, if that is known. */
+    HttpCoordinator(Vertx vertx, RouterConfig.Cluster cluster, Path folder, Supplier<@Nullable String> backend)
+            throws IOException {
         site = cluster.site();
         http = CoordinatorHttp.to(vertx, cluster, folder);
         probes = new Probes(CoordinatorHttp.to(vertx, cluster, folder));
+        analysts = new AnalystProbes(cluster.url(), CoordinatorHttp.anonymous(vertx, cluster, folder), backend);
     }
 
     @Override
@@ -110,8 +116,23 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Boolean> deniesReading(String name) {
-        return standard(probes.deniesReading(name));
+    public CompletableFuture<Boolean> deniesReading(String name, Analyst analyst) {
+        return standard(analysts.deniesReading(name, analyst).recover(noAnswer -> probes.deniesReading(name)));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> deniesRunning(Statement statement, Analyst analyst) {
+        return standard(analysts.deniesRunning(statement, analyst));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> refuses(Analyst analyst) {
+        return standard(analysts.refuses(analyst));
+    }
+
+    @Override
+    public CompletableFuture<Node> node() {
+        return standard(probes.node());
     }
 
     @Override
