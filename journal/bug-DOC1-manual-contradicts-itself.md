@@ -12,3 +12,5 @@ Two readings of 0.4.0's manual listed 27 places, some of which are only loose wo
 Who may complete a replaced query was stated rightly in api.md, and the README's line on running jobs had gone with its bug.
 
 **Test.** None: no program checks the manual's meaning.
+
+A second reader, also a model, found six places that the first pass had left, in spark.md, model.md, guarantees.md and topology-changes.md. They were then mended.

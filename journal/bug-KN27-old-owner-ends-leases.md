@@ -25,3 +25,5 @@ An old owner that is lost before the move is complete, which takes about a secon
 The second left a fenced borrower's loan to the heir alone. If that was lost too, the simulation found the same.
 
 **Weighed.** A pin without an end at the lender needs no new field, but a fence frees such a pin after 60 s, while a long lease may run. Moving the lease to the new index would need a loan beyond the capacity at a full site.
+
+**Cost in formats.** From level 4, gossip lists the loans that are signed over.

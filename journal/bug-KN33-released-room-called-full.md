@@ -17,3 +17,5 @@ The same mistake was made for room that a cut-off cell had released, and for roo
 
 **Cost.** One more plan for a rejection that is made while some figure is unconfirmed, and two numbers for each cell in each gossip. A lost borrower's room is now `unreachable`, and not `no_capacity`. The prices still hear of it as a shortage.
 A leader of 0.4.0 sends none of this, and its figures are trusted after the fixed wait, as before.
+
+**Cost in formats.** An offer can also carry what silent borrowers hold, which 0.4.0 skips.

@@ -20,3 +20,5 @@ set one. So while the file is there, no replica has run on the folder since, and
 **Tests.** `SealTest.aStoppedFolderKeepsItsSealThroughAChangeOfMode`, and `noCopyOfAStoppedFolderHoldsOnceItsReplicaHasRunAgain`. The first case was run again on real processes, and holds.
 
 **What remains.** [NEW2241](bug-NEW2241-chmod-after-a-kill.md).
+
+**Cost in formats.** A clean stop writes one more file.

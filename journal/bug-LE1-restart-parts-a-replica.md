@@ -16,3 +16,5 @@ A checkpoint of 0.4.0 lacks that field, so the upgrade's own restart can still p
 **Test.** `SharesOfALineTest`. For the whole kind, `RandomLogsTest` and the simulation's `ReplicasAgree`. The simulation had missed it because a cell there had one ledger, and either count is safe by itself.
 
 **Run again.** The first case waits for a lease to expire that now rightly rests on the share, so it cannot set up. With that wait changed to take either outcome, it held on real processes: the restarted follower led, and kept the admission and every event.
+
+**Cost in formats.** A snapshot has an optional field for each replaced lease, which 0.4.0 skips.

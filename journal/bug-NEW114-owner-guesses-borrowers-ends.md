@@ -15,3 +15,5 @@ Found by a model's reading of the code, and shown in the simulation. It was not 
 **Test.** `LineAcrossLeadersTest.roomIsHeldAmongAnotherCellsSmallOnesForAQueryThatRunsForLongerThanItMayWait`, and `noRoomIsHeldBesideABorrowersQueryThatEndsTooLate`.
 
 **Cost.** The hold begins one plan later, since the first only asks.
+
+**Cost in formats.** While it is asked, a borrower gossips when its queries end, about once a second.

@@ -1,6 +1,6 @@
 # NEW2208. `history --from` leaves out the resizes of a query that began earlier
 
-Status: open
+Status: fixed
 
 Found by a tester that was a model, by reading.
 
@@ -8,4 +8,8 @@ A query begins before `--from`, and is resized within the range. The trace lacks
 
 **Cause.** `HistoryImport` follows a line only from its first admission.
 
-No fix was tried. There is no expected failure yet, and `HistoryImportTest` asserts the omission.
+**Fix.** The first such resize starts a line of its own, with its cores, and with the share of its data for which it was billed.
+
+**Not chosen.** With all its data, a replay would bill again what was paid before the range.
+
+**Test.** `HistoryImportTest.theResizeOfAnEarlierQueryHasItsCoresAndTheDataThatItWasBilledFor`. Another test there had asserted the omission.

@@ -1,6 +1,6 @@
 # NEW2286. `what-if` on a history understates the gain of a longer default wait
 
-Status: open
+Status: fixed
 
 A query was refused after its tenant's default wait of 20 s. `what-if --edited` raises that to 60 s, and the query gets none of the further 40 s.
 
@@ -8,6 +8,8 @@ A query was refused after its tenant's default wait of 20 s. `what-if --edited` 
 
 **Cause.** A trace cannot say that part of a wait is used up, so `history` takes the whole wait away.
 
-**Cure, not tried.** A line says how long its query had waited, and the replay, the baselines and the bound take that off.
+**Fix.** A line states `waited_s`, and its query stays as it was asked. The replay, the baselines and the bound take that off whichever wait applies.
 
-**Expected failure.** `HistoryImportTest.aRefusedQueryGetsTheRestOfALongerDefaultWait`.
+**Test.** `HistoryImportTest.aReplayGivesOnlyWhatIsLeftOfAWait`.
+
+**Cost.** Release 0.4.0 cannot read such a trace.

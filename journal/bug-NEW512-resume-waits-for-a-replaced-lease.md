@@ -10,3 +10,5 @@ A then ended both under its own name. B still waited for an hour, and the room s
 **Fix.** From `Capability.KNOWN_HOLDERS` on, a resumption keeps the promises to earlier holders apart. The wait is worked out again from them, and from the replaced leases that are still kept, at each ending.
 
 **Test.** `SupersededPromisesTest`, in the rows in which a replaced query is given up.
+
+**Cost in formats.** From level 4, each resumed lease stores one more time.

@@ -14,3 +14,5 @@ A stopped replica's sealed folder is saved as it stands, and the command says th
 **Tests.** `BackupTest.aReplicaThatHasYetToBeRefilledIsNotBackedUp` and `aSealedReplicaIsBackedUpOnlyOnceItHasWhatItsCellHasAcknowledged`.
 
 **Cost.** About half a second for each backup. The survivor of a cell that has lost its majority must be stopped before it can be backed up.
+
+**Cost in formats.** A backup of a running replica writes an order into its data folder, which 0.4.0 does not take.

@@ -13,3 +13,5 @@ Status: fixed
 **What failed.** The script still showed the bug, since it asks in the moment between levels 3 and 4. Level 3 is frozen, so a replacement of such a lease now gets 503 until the level is 4.
 
 **Test.** `StateOfLevelOneTest.aReplacementHasTheCreditOfAnOldLeaseForDataThatCannotHaveMoved` and `OldBillsTest`.
+
+**Cost in formats.** The rise to level 4 reads each such admission from the history, and stores its transfer.

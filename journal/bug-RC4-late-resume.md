@@ -14,3 +14,5 @@ It keeps 32, since a lease's memory needs a bound. A copy would have to outlast 
 **Cost.** A process cannot take a lease back under the name that it lost it with. The manual has always asked for a new name.
 
 **Test.** `SupersededPromisesTest`, in the rows about late resumes.
+
+**Cost in formats.** From level 4, each resumed lease stores up to 32 digests of names.

@@ -61,3 +61,5 @@ A follower that stores entries but cannot apply them no longer makes a majority 
 
 On real processes, DV1 parted a leader of 0.4.0 from both followers, and every node was then upgraded at once. The former leader's ledger replaced both of theirs, and its admission stayed.
 LE1 parted a follower, which was replaced during a rolling upgrade. It had led in between, while it still ran 0.4.0, and had answered 404 then. So only an upgrade with every node stopped keeps a parted replica from answering at all.
+
+**Cost in formats.** A snapshot has one more number, each poll carries a report, and `parted/` keeps a checkpoint until it is deleted.

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class ProvenDaysTest {
     private static final double NO_LATEST = Double.POSITIVE_INFINITY;
 
-    private final TwoCells cells = new TwoCells(
+    private TwoCells cells = new TwoCells(
             FeatureLevel.THREE, new TenantLimit("default", null, null, null, null, null, null, 10.0, null, Map.of()));
     private final int budget = cells.estate().resourceIndex("usd-day:default");
 
@@ -55,6 +55,7 @@ class ProvenDaysTest {
 
     @Test
     void eventsThatBearOnlyTheFoundersDateAreCorrectedOnceOneIsProven() {
+        cells = new TwoCells(FeatureLevel.FOUR);
         cells.dateMs = 40 * DAY_MS;
         spend("early", 1);
         long early = cells.ledger.books().lastSeq();

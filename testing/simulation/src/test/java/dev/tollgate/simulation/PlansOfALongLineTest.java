@@ -39,7 +39,6 @@ class PlansOfALongLineTest {
 
         long admitted = Replay.run(topology(), burst, ReplayOptions.of(counted()), ReplayObserver.NONE).admitted();
 
-        System.out.println("PLANS " + seed + " " + (200 - plansLeft / queries) + " " + admitted);
         assertThat(admitted).isGreaterThan(queries / 20);
         assertThat(plansLeft).isPositive();
     }

@@ -82,7 +82,7 @@ final class Inheritance {
                 bounds,
                 byMove(Handover::ownReserved),
                 context.peers().heard(),
-                BillingPeriod.DAY.at(ledger.earliestDateMs()),
+                ledger.provenDate() == null ? null : BillingPeriod.DAY.at(ledger.earliestDateMs()),
                 ledger.estate().cellCount(),
                 signedOver.isEmpty() ? null : signedOver);
     }

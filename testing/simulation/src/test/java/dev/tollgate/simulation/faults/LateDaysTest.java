@@ -1,5 +1,13 @@
 package dev.tollgate.simulation.faults;
 
+import dev.tollgate.admission.Message;
+import dev.tollgate.replay.world.LeaderProcess;
+import dev.tollgate.replay.world.Watcher;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.Watchers;
 import static dev.tollgate.simulation.faults.Regions.DAY_MS;
 import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -109,6 +117,28 @@ class LateDaysTest {
                     .as("admission %d", place)
                     .isCloseTo(times.get(place), within(1, ChronoUnit.MINUTES));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0", "1"})
+    void aFoundersDateIsNoProofToAnotherCell(int wrongSite) {
+        ClusterConfig config = ClusterConfig.found(new Topology(
+                List.of(new Site("a", "near", 1, 100), new Site("b", "far", 1, 100)), List.of(new Link("a", "b", 10, 0.02, 400))));
+        World world = new World(new Estate(config), Policies.named(Policies.DEFAULT));
+        world.setDateError(wrongSite, Duration.ofHours(36).toMillis());
+        List<Long> days = new ArrayList<>();
+        world.found(config, new Watcher() {
+            @Override
+            public void told(LeaderProcess leader, int cell, Message.Gossip gossip) {
+                if (gossip.status() != null && gossip.status().day() != null) {
+                    days.add(gossip.status().day());
+                }
+            }
+        });
+
+        world.scheduler().runUntil(20 * Scheduler.SECOND);
+
+        assertThat(days).isNotEmpty().allMatch(day -> day <= world.wallMs() / DAY_MS);
     }
 
     private static Stage twoSitesWithASpentBudget() {

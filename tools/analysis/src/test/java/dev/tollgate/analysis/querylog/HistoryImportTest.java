@@ -1,5 +1,6 @@
 package dev.tollgate.analysis.querylog;
 
+import dev.tollgate.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -166,6 +167,12 @@ class HistoryImportTest {
         assertThat(replay(parse("sites: [{name: a, region: r, servers: 2, cores_per_server: 1}]\nlinks: []"), trace)
                         .admitted())
                 .isEqualTo(2);
+    }
+
+    @Test
+    @KnownBug("NEW2308")
+    void everyRefusedResizeIsInTheTrace() throws IOException {
+        assertThat(trace(admit(0, query("small", "t", 1)), reject(3, query("first", "t", 3).withReplaces("small")), reject(5, query("second", "t", 2).withReplaces("small")))).hasSize(3);
     }
 
     @Test

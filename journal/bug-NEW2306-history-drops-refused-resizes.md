@@ -1,0 +1,13 @@
+# NEW2306. `history` left out refused resizes in silence
+
+Status: fixed
+
+Found by a tester that was a model, on real processes. `what-if` then showed no gain from the servers that would have cured them.
+
+**Cause.** They were skipped, since a replay that admits one leaves the later resizes nothing to replace.
+
+**Fix.** A query's last resize is kept if it was refused. The command says how many others it leaves out.
+
+**Test.** `HistoryImportTest.aRefusedGrowthIsRefusedAgainUnlessThereIsMoreRoom`.
+
+**What remains.** [NEW2308](bug-NEW2308-earlier-refused-resizes.md).
