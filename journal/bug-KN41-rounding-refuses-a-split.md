@@ -1,6 +1,6 @@
 # KN41. Rounding refuses a split transfer that needs exactly its quota
 
-Status: open
+Status: fixed
 
 A split transfer needs exactly its tenant's `max_cores` and `max_gbps`, and the two amounts have no common divisor of 100 or more. It gets `over_quota`.
 
@@ -18,4 +18,7 @@ Admitting it would need a part to be rounded down, or a quota to be exceeded, an
 
 **Cost.** A split transfer that needs all that is left of a bandwidth quota may get a dearer placement than before.
 
-**Checked.** Another model accepted that only for an input that is split between compute sites. Two routes to one site split no cores, so a divisor of 1 could fit there, and may still be refused. That case is untested, and stays open.
+**Checked.** Another model accepted that only for an input that is split between compute sites. Two routes to one site split no cores, so a divisor of 1 could fit there.
+
+**Two routes to one site.** That did show, for an input whose output also goes back by two routes. The planner now gives each route whole kbit/s, inward and outward separately, and pairs them again (`WholeRates`).
+`SplitRoundingTest.aTransferOverTwoRoutesToOneSiteIsAdmittedWithExactlyItsQuota` failed before in its two rows with both.

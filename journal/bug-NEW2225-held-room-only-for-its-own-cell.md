@@ -1,6 +1,6 @@
 # NEW2225. Held room is refused to another cell's query that is worth more than the hold
 
-Status: open
+Status: fixed
 
 50 cores are held for a waiter of value 1,000. A query of value 1e9 is admitted to them through the waiter's cell, and is `no_capacity` through any other.
 
@@ -8,6 +8,9 @@ Status: open
 
 **Cause.** Gossip counts what a cell already holds as in use. Only what the hold still lacks is told apart.
 
-**Left to try.** Gossip the held amount and its allowance, and have the holding cell give way to a need that outranks it. No fix was tried, for lack of time.
+**Fix.** Gossip says how much of a cell's use is only held, and for what value and allowance (`Message.Hold`). The owner passes that on. A query that outranks the hold is planned on that room (`HeldElsewhere`).
+Its cell then says how much it lacks for such queries, and the holding cell gives that much up. The hold itself stays, and takes the room back when it falls free.
 
-**Expected failure.** `LineAcrossLeadersTest.anotherCellsQueryThatIsWorthMoreThanAHoldTakesItsRoom`.
+**Test.** `LineAcrossLeadersTest.anotherCellsQueryThatIsWorthMoreThanAHoldTakesItsRoom` was the expected failure. It now also has a borrower as the holder, a third cell, and guarantees. Cheaper queries are still refused, and the waiter is still admitted.
+
+**Cost.** One more field in each half of the gossip, which 0.4.0 neither sends nor reads. If several other cells have holds on one resource, a query must outrank them all.

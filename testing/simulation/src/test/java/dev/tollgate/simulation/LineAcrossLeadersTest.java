@@ -14,7 +14,6 @@ import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
-import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -97,15 +96,21 @@ class LineAcrossLeadersTest {
         assertThat(admitted(trace, PLAIN)).containsExactly("long@b", "short@b", "urgent@b", "large@a");
     }
 
-    @Test
-    @KnownBug("NEW2225")
-    void anotherCellsQueryThatIsWorthMoreThanAHoldTakesItsRoom() {
+    @ParameterizedTest
+    @CsvSource({"a, b, 0", "b, a, 0", "b, c, 0", "c, b, 0", "a, b, 10", "b, a, 10", "b, c, 10"})
+    void anotherCellsQueryThatIsWorthMoreThanAHoldTakesItsRoom(String waitsAt, String comesAt, double guaranteed) {
+        Topology three = new Topology(
+                List.of(TWO_CELLS.sites().get(0), TWO_CELLS.sites().get(1), new Site("c", "third", 10, 10)),
+                List.of(TWO_CELLS.links().get(0), new Link("a", "c", 10, 0.02, 80)),
+                guaranteed == 0 ? List.of() : List.of(guaranteed(guaranteed)));
         List<TraceLine> trace = List.of(
                 line(0, 30, "long@a", "x", 50, 1000, 0),
-                line(1, 3, "large@a", "large", 100, 1000, 40),
-                line(20, 3, "urgent@b", "x", 30, 1e9, 0));
+                line(1, 3, "large@" + waitsAt, "large", 100 - guaranteed, 1000, 40),
+                line(18, 3, "cheap@" + comesAt, "x", 30, 1000, 0),
+                line(20, 3, "urgent@" + comesAt, "x", 30, 1e9, 0),
+                line(26, 30, "later@" + comesAt, "x", 30, 1000, 0));
 
-        assertThat(admitted(trace, PLAIN)).contains("urgent@b");
+        assertThat(admitted(three, trace, PLAIN)).containsExactly("long@a", "urgent@" + comesAt, "large@" + waitsAt);
     }
 
     @Test

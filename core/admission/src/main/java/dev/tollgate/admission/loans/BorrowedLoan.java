@@ -132,6 +132,8 @@ public final class BorrowedLoan extends Loan {
                 resource.setSought(sought.get(line));
                 resource.touch();
             }
+            resource.setOthersHold(
+                    offer.holds() == null ? Message.Hold.NONE : offer.holds().getOrDefault(line, Message.Hold.NONE));
             resource.setOwnerHolds(offer.holding() != null && offer.holding().contains(line));
             if (earlier == null
                     || earlier.usedByOthers()[line] != offer.usedByOthers()[line]
@@ -174,6 +176,7 @@ public final class BorrowedLoan extends Loan {
         boolean[] warm = new boolean[resources.length];
         List<Message.Awaited> awaited = new ArrayList<>(0);
         Map<Integer, List<Message.Ending>> endings = new TreeMap<>();
+        Map<Integer, Message.Hold> holds = new TreeMap<>();
         needAsked = new long[resources.length];
         for (ResourceState resource : resources) {
             returned[resource.line] = committed.returned(resource.index, states.cell());
@@ -184,6 +187,9 @@ public final class BorrowedLoan extends Loan {
             if (resource.held() > 0 && resource.rule.isPool()) {
                 held = held == null ? new long[resources.length] : held;
                 held[resource.line] = resource.held();
+            }
+            if (!resource.ownHold().isEmpty()) {
+                holds.put(resource.line, resource.ownHold());
             }
             if (resource.awaited() != null) {
                 awaited.add(resource.awaited());
@@ -202,7 +208,8 @@ public final class BorrowedLoan extends Loan {
                 awaited.isEmpty() ? null : awaited,
                 held,
                 context.peers().known(),
-                endings.isEmpty() ? null : endings);
+                endings.isEmpty() ? null : endings,
+                holds.isEmpty() ? null : holds);
     }
 
     private boolean needsTerm() {

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,7 +69,9 @@ final class Lender {
         long used = resource.withheld();
         long stranded = withholdsBlindly(resource) ? used : 0;
         long tentative = 0;
+        Message.Hold holds = Message.Hold.NONE;
         for (LentLoan loan : loans) {
+            holds = holds.plus(loan.hold(resource));
             lent += loan.outstanding(resource);
             used += loan.use(resource);
             stranded += loan.stranded(resource);
@@ -76,6 +79,7 @@ final class Lender {
         }
         resource.setLent(lent, used, tentative);
         resource.setStranded(stranded);
+        resource.setOthersHold(holds);
         noteAwaited(resource);
         resource.setEndings(
                 resource.sought() == null
@@ -135,7 +139,9 @@ final class Lender {
         List<LentLoan> queue = meetNeeds(resource);
         if (inShortage(resource)) {
             for (LentLoan loan : loans) {
-                if (loan.outstanding(resource) > loan.use(resource) || queue.contains(loan)) {
+                if (loan.outstanding(resource) > loan.use(resource)
+                        || queue.contains(loan)
+                        || isToGiveWay(loan, resource)) {
                     loan.peer.hurry();
                 }
             }
@@ -166,7 +172,12 @@ final class Lender {
         boolean anyStanding = false;
         List<Integer> holding = new ArrayList<>(0);
         List<Message.Sought> sought = new ArrayList<>(0);
+        Map<Integer, Message.Hold> holds = new TreeMap<>();
         for (ResourceState resource : resources) {
+            Message.Hold others = holdsBeside(loan, resource);
+            if (!others.isEmpty()) {
+                holds.put(resource.line, others);
+            }
             long ownUse = resource.reserved() + resource.earmarked() + wanted(resource, loan);
             promised[resource.line] = resource.capacity() - resource.spare();
             lent[resource.line] = ledger.loans().lent(resource.index, loan.peer.cell);
@@ -202,7 +213,26 @@ final class Lender {
                 holding.isEmpty() ? null : holding,
                 stranded,
                 peers.useToldAfter(loan.peer.cell),
-                sought.isEmpty() ? null : sought);
+                sought.isEmpty() ? null : sought,
+                holds.isEmpty() ? null : holds);
+    }
+
+    private boolean isToGiveWay(LentLoan loan, ResourceState resource) {
+        return loan.hold(resource).amount() > 0 && holdsBeside(loan, resource).passing() > 0;
+    }
+
+    /** Of all other cells. Their amount is what that borrower is told to be in use for their sake. */
+    private Message.Hold holdsBeside(LentLoan loan, ResourceState resource) {
+        Message.Hold own = resource.ownHold();
+        if (own.isEmpty() && resource.othersHold().isEmpty()) {
+            return own;
+        }
+        long held = Math.min(resource.heldAgainst(loan.peer.cell), resource.spare() - resource.lacking());
+        long passing = Math.min(own.passing(), resource.lacking() - Math.max(0, resource.spare()));
+        return loans.stream()
+                .filter(other -> !other.equals(loan))
+                .map(other -> other.hold(resource))
+                .reduce(own.with(Math.max(0, held), Math.max(0, passing)), Message.Hold::plus);
     }
 
     /** What this cell lacks and could have. Of a site that is no more than it could have of the pools, or it would hide guaranteed cores. */

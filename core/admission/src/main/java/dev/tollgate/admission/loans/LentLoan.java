@@ -89,6 +89,7 @@ final class LentLoan extends Loan {
                     || line >= earlier.need().length
                     || earlier.need()[line] != demand.need()[line]
                     || earlier.warm()[line] != demand.warm()[line]
+                    || !holdIn(earlier, line).equals(holdIn(demand, line))
                     || resource.tentative() > 0) {
                 resource.touch();
             }
@@ -161,6 +162,22 @@ final class LentLoan extends Loan {
         Message.Demand demand = demandFor(resource);
         long[] lacking = demand == null ? null : demand.lacking();
         return lacking == null ? 0 : Math.max(0, use(resource) - (need(resource) - lacking[resource.line]));
+    }
+
+    /** Only what has been lent can be held there, and only what has not is still lacking. */
+    Message.Hold hold(ResourceState resource) {
+        Message.Hold told = holdIn(demandFor(resource), resource.line);
+        if (told.isEmpty()) {
+            return told;
+        }
+        long unmet = Math.max(0, need(resource) - outstanding(resource));
+        return told.with(Math.max(0, told.amount() - unmet), Math.min(told.passing(), unmet));
+    }
+
+    private static Message.Hold holdIn(Message.@Nullable Demand demand, int line) {
+        return demand == null || demand.holds() == null
+                ? Message.Hold.NONE
+                : demand.holds().getOrDefault(line, Message.Hold.NONE);
     }
 
     Message.@Nullable Awaited awaited(ResourceState resource) {

@@ -5,6 +5,7 @@ import dev.tollgate.admission.state.Overdraft;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.admission.waiting.HeldElsewhere;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -74,6 +75,7 @@ final class Earmarks {
     /** Meets the shortfalls that the resource now can, and fails those that no loan or recall could meet. */
     void review(ResourceState resource) {
         List<Shortfall> line = shortfalls.isEmpty() ? null : shortfalls.remove(resource.index);
+        resource.setPassing(0);
         if (line == null) {
             return;
         }
@@ -88,7 +90,8 @@ final class Earmarks {
         for (Shortfall shortfall : line) {
             if (canEarmark(resource, shortfall.booking, shortfall.amount())) {
                 meet(shortfall, resource);
-            } else if (shortfall.amount() > unclaimed || resource.ownerSilent()) {
+            } else if (shortfall.amount() > unclaimed + HeldElsewhere.lentTo(shortfall.booking.attempt, resource)
+                    || resource.ownerSilent()) {
                 hopeless.add(shortfall.booking);
                 continue;
             } else {
@@ -98,6 +101,10 @@ final class Earmarks {
         }
         if (!unmet.isEmpty()) {
             shortfalls.put(resource.index, unmet);
+            resource.setPassing(unmet.stream()
+                    .filter(shortfall -> HeldElsewhere.outranks(shortfall.booking.attempt, resource))
+                    .mapToLong(Shortfall::amount)
+                    .sum());
         }
         hopeless.forEach(booking -> listener.failed(booking, resource));
     }

@@ -46,6 +46,11 @@ public final class ResourceState implements Cloneable {
     private Message.@Nullable Sought sought;
     private List<Message.Ending> endings = List.of();
 
+    // What lets a query pass another cell's hold: from the waiting room, the bookings and the loans, in turn.
+    private Message.Hold ownHold = Message.Hold.NONE;
+    private long passing;
+    private Message.Hold othersHold = Message.Hold.NONE;
+
     // From the probes.
     private long healthy = Long.MAX_VALUE;
     private long healthFellAt = Timeline.LONG_AGO;
@@ -108,6 +113,14 @@ public final class ResourceState implements Cloneable {
     /** For a query that has waited long. */
     public long held() {
         return held;
+    }
+
+    public Message.Hold ownHold() {
+        return ownHold.with(held, passing);
+    }
+
+    public Message.Hold othersHold() {
+        return othersHold;
     }
 
     public Message.@Nullable Awaited awaited() {
@@ -271,6 +284,22 @@ public final class ResourceState implements Cloneable {
     public void setHeld(long amount) {
         held = amount;
         touch();
+    }
+
+    /** Only its rank counts. */
+    public void setOwnHold(Message.Hold hold) {
+        ownHold = hold;
+    }
+
+    public void setPassing(long amount) {
+        passing = amount;
+    }
+
+    public void setOthersHold(Message.Hold hold) {
+        if (!othersHold.equals(hold)) {
+            othersHold = hold;
+            touch();
+        }
     }
 
     public void setAwaited(Message.@Nullable Awaited wish, int byCell) {

@@ -118,6 +118,7 @@ final class Holds {
                 byResource.remove(resource);
                 ResourceState state = states.get(resource);
                 state.setHeld(0);
+                state.setOwnHold(Message.Hold.NONE);
                 if (!state.owned) {
                     state.setAwaited(null, states.cell());
                 }
@@ -137,7 +138,12 @@ final class Holds {
         Message.Sought other = state.owned ? null : state.sought();
         boolean declined = (hold.leftToOwners.amountOf(state.index) > 0 && !state.ownerHolds())
                 || (other != null && other.amount() > 0);
-        long held = declined ? 0 : Math.max(0, Math.min(wanted, unreserved(state)));
+        long held = declined
+                ? 0
+                : Math.max(
+                        0,
+                        Math.min(wanted, unreserved(state) - state.othersHold().passing()));
+        state.setOwnHold(new Message.Hold(true, 0, hold.holder.value, allowanceOf(hold.holder), 0));
         if (!state.owned) {
             state.setAwaited(wishOf(hold.holder, state, Math.max(0, wanted - held)), states.cell());
         }
@@ -216,9 +222,10 @@ final class Holds {
 
     long freeFor(Attempt attempt, ResourceState state) {
         Hold hold = state.held() == 0 ? null : byResource.get(state.index);
-        return hold != null && lends(hold, attempt)
+        long here = hold != null && lends(hold, attempt)
                 ? unreserved(state)
                 : state.free() + OwnersHolds.lentTo(attempt, state);
+        return here + HeldElsewhere.lentTo(attempt, state);
     }
 
     /** Call it before the claims count against the room. */

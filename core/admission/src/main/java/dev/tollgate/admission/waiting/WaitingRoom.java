@@ -43,6 +43,7 @@ public final class WaitingRoom {
     private final Holds holds;
     private final BorrowersHolds borrowersHolds;
     private final OwnersHolds ownersHolds;
+    private final HeldElsewhere heldElsewhere = new HeldElsewhere();
     private final CheaperLater cheaperLater;
     private final Consumer<Attempt> onTimeUp;
 
@@ -75,7 +76,7 @@ public final class WaitingRoom {
 
     /** The held room that the query may be planned on. */
     public Claims lentTo(Attempt attempt) {
-        return holds.lentTo(attempt).max(ownersHolds.lentTo(attempt));
+        return holds.lentTo(attempt).max(ownersHolds.lentTo(attempt)).plus(heldElsewhere.lentTo(attempt));
     }
 
     /**
@@ -250,6 +251,7 @@ public final class WaitingRoom {
         } else {
             ownersHolds.review(state);
         }
+        heldElsewhere.review(state);
         Attempt holder = holds.review(state);
         if (holder != null && stays.containsKey(holder)) {
             due.add(holder);

@@ -62,7 +62,7 @@ final class FlowTotals {
         return change;
     }
 
-    private void add(int resource, double amount) {
+    void add(int resource, double amount) {
         amounts[resource] += amount;
         if (!listed[resource]) {
             listed[resource] = true;

@@ -3,11 +3,15 @@ package dev.tollgate.benchmarks.prices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.analysis.workload.Workload;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.TraceLine;
 import dev.tollgate.pricing.Policies;
 import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replay.ReplaySummary;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Short replays with real leaders. Virtual time makes them exact, so they are not timed tests. */
@@ -33,9 +37,20 @@ class DefaultPolicyTest {
         Workload storm = Workload.of("storm", 2).withSeconds(1810);
         ReplayOptions options =
                 ReplayOptions.of(Policies.named(Policies.DEFAULT)).withCells(12);
-        assertThat(Replay.run(storm.topology(), storm, options, ReplayObserver.NONE)
-                        .reasons())
+        List<String> refusedForAnEarlierPlacement = new ArrayList<>();
+        ReplayObserver observer = new ReplayObserver() {
+            @Override
+            public void decided(TraceLine line, Decision decision, double atS) {
+                if (decision instanceof Decision.Rejection rejection
+                        && rejection.message().startsWith("Other queries took the room")) {
+                    refusedForAnEarlierPlacement.add(rejection.id());
+                }
+            }
+        };
+
+        assertThat(Replay.run(storm.topology(), storm, options, observer).reasons())
                 .containsOnlyKeys("congested", "no_capacity");
+        assertThat(refusedForAnEarlierPlacement).isEmpty();
     }
 
     private static ReplaySummary replay(Workload workload, String policy) {
