@@ -157,4 +157,14 @@ class DeltaResidencyTest {
         String key = "spark.tollgate.folder." + folder;
         settings.putAll(Map.of(key + ".path", lake + "/" + path, key + ".sites", site, key + ".allowedSites", site));
     }
+
+    @Test
+    void aHardLinkFreesNoLoggedValues() throws Exception {
+        Path log = Files.createDirectories(lake.resolve("own/converted/_delta_log"));
+        Path link = Files.createLink(
+                lake.resolve("own/snapshot.json"), Files.writeString(log.resolve("linked.json"), "{}"));
+
+        assertThatThrownBy(() -> spark.read().text(link.toString()).collectAsList())
+                .hasMessageContaining("converted may reach only [sin]");
+    }
 }

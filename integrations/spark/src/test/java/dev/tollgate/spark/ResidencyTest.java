@@ -159,4 +159,12 @@ class ResidencyTest {
                         .json(table.toString()))
                 .hasMessageContaining("is kept at [fra, sin]");
     }
+
+    @Test
+    void noSchemaIsInferredThroughALinkedFile() throws IOException {
+        Path table = Files.createDirectories(lake.resolve("own/links"));
+        Files.createSymbolicLink(table.resolve("pay.csv"), file);
+
+        assertThatThrownBy(() -> spark.read().csv(table.toString())).hasMessageContaining("to infer the schema");
+    }
 }

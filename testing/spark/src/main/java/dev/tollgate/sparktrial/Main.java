@@ -83,7 +83,10 @@ public final class Main {
             }
             case "leases" -> {
                 Trial trial = new Trial(processes, checks, 100, 0, Hub.USD_PER_GB);
-                Analyst analyst = trial.untimed(FaultyFileSystem.SETTINGS);
+                Map<String, String> settings = new HashMap<>(FaultyFileSystem.SETTINGS);
+                // The other modes have Spark's default.
+                settings.put("spark.serializer", "org.apache.spark.serializer.KryoSerializer");
+                Analyst analyst = trial.untimed(settings);
                 new Layouts(trial, analyst).run();
                 new Leases(trial, analyst).run();
                 new LostScratch(trial, analyst).run();

@@ -25,7 +25,12 @@ final class PythonWorkers {
     private record Forked(PythonWorkerFactory factory, ProcessHandle process, Set<ProcessHandle> started) {}
 
     /** Spark has a thread for each. */
-    private record Use(PythonWorker worker, TaskContext task) {}
+    private record Use(PythonWorker worker, TaskContext task) {
+        /** Each of a task's partitions has a context of its own. */
+        boolean isBy(TaskContext other) {
+            return task.taskAttemptId() == other.taskAttemptId();
+        }
+    }
 
     private final SparkEnv env;
     private final Map<PythonWorker, Forked> workers = new HashMap<>();
@@ -36,7 +41,7 @@ final class PythonWorkers {
 
     synchronized void note(TaskContext task) {
         for (PythonWorkerFactory factory : factories()) {
-            uses().stream().filter(use -> use.task.equals(task)).forEach(use -> note(factory, use.worker));
+            uses().stream().filter(use -> use.isBy(task)).forEach(use -> note(factory, use.worker));
         }
         for (Forked forked : workers.values()) {
             forked.started.removeIf(process -> !process.isAlive());
@@ -72,7 +77,7 @@ final class PythonWorkers {
             return idle.contains(worker)
                     || uses().stream()
                             .anyMatch(use -> use.worker.equals(worker)
-                                    && !use.task.equals(task)
+                                    && !use.isBy(task)
                                     && !use.task.isCompleted()
                                     && !use.task.isInterrupted());
         }

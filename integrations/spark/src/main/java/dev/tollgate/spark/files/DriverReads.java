@@ -141,7 +141,7 @@ public record DriverReads(SparkSession session, Settings settings) {
             return;
         }
         // Delta takes a version or a time from the end of a path.
-        Residency rows = under(path).and(under(path.replaceFirst("@([vV]\\d+|\\d{17})$", "")));
+        Residency rows = under(path, infers).and(under(path.replaceFirst("@([vV]\\d+|\\d{17})$", ""), false));
         if (!rows.allowsAll(INFER_FROM_ROWS.contains(format) ? settings.sites().keySet() : Set.of(settings.home()))) {
             throw new PlacementException(rows
                     + (infers
@@ -153,20 +153,23 @@ public record DriverReads(SparkSession session, Settings settings) {
     }
 
     private void checkCopying(String path) {
-        Residency rows = under(path);
+        Residency rows = under(path, true);
         if (!rows.allowsAll(settings.sites().keySet())) {
             throw new PlacementException(rows + " Tollgate cannot follow them into a copy of " + path + ".");
         }
     }
 
-    /** The rules of all that a path or pattern could match. */
-    private Residency under(String pattern) {
+    /** The rules of all that a path or pattern could match. {@code opensAnyFile} adds those of every link, where a table has only its partitions'. */
+    private Residency under(String pattern, boolean opensAnyFile) {
         try {
             Configuration conf = session.sessionState().newHadoopConf();
             Path path = Plans.qualified(new Path(pattern), conf);
             return Scala.list(SparkHadoopUtil.get().globPathIfNecessary(path.getFileSystem(conf), path)).stream()
-                    .flatMap(match -> Stream.concat(Stream.of(match), PartitionLinks.under(match).stream()))
-                    .map(settings.folders()::residencyOfCopy)
+                    .flatMap(match -> Stream.concat(
+                            Stream.of(settings.folders().residencyOfCopy(match)),
+                            opensAnyFile
+                                    ? Stream.of(settings.folders().residencyOfLinksUnder(match))
+                                    : PartitionLinks.under(match).stream().map(settings.folders()::residencyOfCopy)))
                     .reduce(settings.folders().residencyUnder(path), Residency::and);
         } catch (IllegalArgumentException | IOException | UncheckedIOException noPath) {
             return Residency.ANYWHERE;

@@ -2,10 +2,13 @@ package dev.tollgate.spark.files;
 
 import dev.tollgate.spark.executors.HeldTaskSet;
 import dev.tollgate.spark.plan.Folders;
+import dev.tollgate.spark.plan.Lineage;
+import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.settings.Settings;
 import java.util.Properties;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.scheduler.DAGScheduler;
@@ -94,6 +97,10 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
 
     private JobListener admit(RDD<?> last, int results, Properties job, JobListener caller) {
         rddFiles.check(last);
+        Lineage.of(last).stream()
+                .flatMap(rdd -> Stream.ofNullable(rdd.getResourceProfile()))
+                .flatMap(profile -> Scala.list(profile.getTaskCpus().toList()).stream())
+                .forEach(cpus -> Settings.checkTaskCpus((Integer) cpus, "the RDD's resource profile"));
         RddWrite.checkpointsDue(last).forEach(folders()::checkChange);
         return RddJobs.admit(last, results, job, caller);
     }

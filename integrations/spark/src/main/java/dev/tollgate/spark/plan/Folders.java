@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -125,7 +126,25 @@ public record Folders(List<Folder> all, String home) {
         return Residency.all(Stream.of(Folder.normal(file), RealPaths.real(file))
                         .filter(path -> path.contains("/_delta_log/"))
                         .map(path -> residencyUnder(new Path(path.substring(0, path.indexOf("/_delta_log/") + 1)))))
+                .and(ofHardLinkedLogs(file))
                 .ofAggregates();
+    }
+
+    private Residency ofHardLinkedLogs(Path file) {
+        if (!RealPaths.hasOtherNames(file)) {
+            return Residency.ANYWHERE;
+        }
+        return Residency.all(residency().sources().stream()
+                .flatMap(folder -> Stream.iterate(new Path(folder.path()), Objects::nonNull, Path::getParent))
+                .distinct()
+                .filter(table -> enclosing(table).isPresent()
+                        && RealPaths.mayHaveHardLink(Folder.normal(table) + "_delta_log/", file))
+                .map(this::residencyUnder));
+    }
+
+    /** The rules of all to which the links in a folder lead. */
+    public Residency residencyOfLinksUnder(Path folder) {
+        return Residency.all(RealPaths.linksUnder(folder).stream().map(this::residencyOfCopy));
     }
 
     /** Refuses a read that passes no relay, unless the driver's site has a copy. */

@@ -102,7 +102,7 @@ public record ListedCopies(Function<String, RelayClient> relays, String home, St
                         .sorted(Comparator.comparing(site -> !site.equals(reader)))
                         .toList();
         List<Copy> alike = new ArrayList<>();
-        IOException unanswered = null;
+        Exception unanswered = null;
         for (String site : sites) {
             try {
                 Copy copy = at(site, folder, seen.getPath()).copy();
@@ -112,7 +112,7 @@ public record ListedCopies(Function<String, RelayClient> relays, String home, St
                     }
                     alike.add(copy);
                 }
-            } catch (IOException fault) {
+            } catch (IOException | PlacementException fault) {
                 unanswered = fault;
             }
         }

@@ -8,6 +8,7 @@ import org.apache.spark.SparkEnv;
 import org.apache.spark.TaskContext;
 import org.apache.spark.TaskContext$;
 import org.apache.spark.TaskContextImpl;
+import org.apache.spark.api.python.PythonRunner$;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.shuffle.FetchFailedException;
 import org.apache.spark.util.TaskCompletionListener;
@@ -136,6 +137,10 @@ public final class OwnContextRdd<T> extends RDD<T> {
         Context own = new Context(task, partition.index(), count);
         task.addTaskFailureListener((TaskFailureListener) (failed, fault) -> own.markTaskFailed(fault));
         task.addTaskCompletionListener((TaskCompletionListener) done -> own.markTaskCompleted(Option.empty()));
+        // Spark starts one monitor for a task's Python worker, which would end with the first partition's context.
+        PythonRunner$.MODULE$
+                .runningMonitorThreads()
+                .removeIf(watched -> watched._2().equals(task.taskAttemptId()));
         own.enter();
         try {
             return new Rows<>(own, rows.copy().iterator(partition, own));

@@ -29,6 +29,7 @@ import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
 import org.apache.spark.sql.catalyst.expressions.UnsafeRow;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.TaskCompletionListener;
+import org.apache.spark.util.Utils;
 import org.jspecify.annotations.Nullable;
 import scala.jdk.javaapi.CollectionConverters;
 
@@ -163,12 +164,14 @@ public final class RowFiles {
         if (partitions.isEmpty()) {
             return context.<InternalRow>emptyRDD().rdd();
         }
-        // Spark may send these with Kryo, which cannot rebuild an immutable list.
-        List<Segment[]> arrays =
-                partitions.stream().map(own -> own.toArray(Segment[]::new)).toList();
+        // Spark may send these with Kryo, which cannot rebuild a record.
+        List<byte[]> arrays = partitions.stream()
+                .map(own -> Utils.serialize(own.toArray(Segment[]::new)))
+                .toList();
         return context.parallelize(arrays, arrays.size())
                 .<InternalRow>flatMap(partition -> {
-                    Reader rows = new Reader(List.of(partition), columns);
+                    Segment[] own = Utils.deserialize(partition, Segment.class.getClassLoader());
+                    Reader rows = new Reader(List.of(own), columns);
                     TaskContext task = TaskContext.get();
                     task.addTaskCompletionListener((TaskCompletionListener) done -> rows.close());
                     return CollectionConverters.asJava(

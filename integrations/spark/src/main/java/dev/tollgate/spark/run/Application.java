@@ -102,7 +102,7 @@ public final class Application extends SparkListener {
     }
 
     RelayClient relay(String site) {
-        return new RelayClient(settings.site(site).relay(), settings.credentials());
+        return new RelayClient(settings.relay(site), settings.credentials());
     }
 
     /** With those that have no Spark. */

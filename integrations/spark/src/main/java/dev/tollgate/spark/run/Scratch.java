@@ -21,6 +21,7 @@ import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.types.StructType;
+import org.apache.spark.util.Utils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,9 +63,14 @@ final class Scratch {
                     driver.deleteWhenItEnds(site.scratch());
                     String file = own + "/" + UUID.randomUUID();
                     List<Long> lengths = RowFiles.write(lane, schema, Path.of(site.scratch(), file));
-                    return List.of(new Work.Output(site.name(), file, lengths)).iterator();
+                    // Spark may send the result with Kryo, which cannot rebuild a record.
+                    return List.of(Utils.serialize(new Work.Output(site.name(), file, lengths)))
+                            .iterator();
                 })
-                .collect();
+                .collect()
+                .stream()
+                .map(bytes -> Utils.<Work.Output>deserialize(bytes, Work.class.getClassLoader()))
+                .toList();
     }
 
     /** Has a task at that site fetch the files. */

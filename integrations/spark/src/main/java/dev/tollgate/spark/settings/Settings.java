@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The application's {@code spark.tollgate} settings.
  *
  * @param home the driver's site, where results go
+ * @param relays the address of each site's, with those of sites that have no Spark
  * @param linkShare how much of a link a stage reserves
  * @param targetS a step is given the cores that would finish it in this time
  * @param tenant the operator's choice for every query, in place of each one's user
@@ -32,6 +33,7 @@ public record Settings(
         Credentials credentials,
         String home,
         Map<String, Site> sites,
+        Map<String, String> relays,
         Folders folders,
         double leaseS,
         double linkShare,
@@ -54,8 +56,13 @@ public record Settings(
     public static Settings of(SparkConf conf) {
         SettingsReader reader = new SettingsReader(conf);
         Map<String, Site> sites = new TreeMap<>();
+        Map<String, String> relays = new TreeMap<>();
         for (String name : reader.names("site.")) {
             String key = "site." + name;
+            relays.put(name, reader.required(key + ".relay"));
+            if (reader.optional(key + ".hosts") == null && reader.optional(key + ".scratch") == null) {
+                continue;
+            }
             String hosts = words(reader.required(key + ".hosts")).stream()
                     .map(glob -> Pattern.quote(glob).replace("*", "\\E.*\\Q"))
                     .collect(Collectors.joining("|"));
@@ -77,6 +84,7 @@ public record Settings(
                 new Credentials(reader.optional("tokenFile"), reader.optional("caFile")),
                 reader.required("driverSite"),
                 sites,
+                relays,
                 new Folders(folders, reader.required("driverSite")),
                 number("leaseSeconds", reader.optional("leaseSeconds"), 30, 5, Query.MAX_LEASE_S),
                 number("linkShare", reader.optional("linkShare"), 0.3, 0.001, 1),
@@ -93,6 +101,7 @@ public record Settings(
         if (!sites.containsKey(home)) {
             throw SettingsReader.missing("site." + home + ".hosts");
         }
+        checkTaskCpus(conf.getInt("spark.task.cpus", 1), "spark.task.cpus");
         Map<String, String> namesByPath = new TreeMap<>();
         for (Folder folder : folders.all()) {
             String twin = namesByPath.put(folder.path(), folder.name());
@@ -109,6 +118,13 @@ public record Settings(
         }
     }
 
+    public static void checkTaskCpus(int cpus, String setting) {
+        if (cpus > 1) {
+            throw new PlacementException("Tollgate reserves one core for each task, and " + setting + " asks for "
+                    + cpus + ". Set it to 1.");
+        }
+    }
+
     static double number(String key, @Nullable String text, double fallback, double least, double most) {
         double number = text == null ? fallback : text.matches("\\d+(\\.\\d+)?") ? Double.parseDouble(text) : -1;
         if (number < least || number > most) {
@@ -120,6 +136,16 @@ public record Settings(
 
     public Site site(String name) {
         return requireNonNull(sites.get(name), name);
+    }
+
+    /** Only a site without Spark can lack one. */
+    public String relay(String site) {
+        String url = relays.get(site);
+        if (url == null) {
+            throw new PlacementException(
+                    "To compare the copy at " + site + " with the others, set " + PREFIX + "site." + site + ".relay.");
+        }
+        return url;
     }
 
     private static boolean flag(String key, @Nullable String text) {

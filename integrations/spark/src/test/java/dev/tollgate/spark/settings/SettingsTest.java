@@ -75,4 +75,18 @@ class SettingsTest {
     void aUserTakesNoOtherTenantsIds(String user, String prefix) {
         assertThat(new Caller(user, Settings.of(conf).terms()).idPrefix()).isEqualTo(prefix);
     }
+
+    @Test
+    void aSiteWithoutSparkNeedsOnlyItsRelay() {
+        assertThatThrownBy(() -> Settings.of(conf).relay("ams")).hasMessageContaining("spark.tollgate.site.ams.relay");
+        Settings settings = Settings.of(conf.set("spark.tollgate.site.ams.relay", "http://localhost:7411"));
+        assertThat(settings.relay("ams")).isEqualTo("http://localhost:7411");
+        assertThat(settings.sites()).containsOnlyKeys("fra");
+    }
+
+    @Test
+    void aTaskMayNotHoldSeveralCores() {
+        assertThatThrownBy(() -> Settings.of(conf.set("spark.task.cpus", "4")))
+                .hasMessageContaining("one core for each task");
+    }
 }
