@@ -8,6 +8,10 @@ Between two requests of a query, the reader's relay and each sender on the route
 
 **Cause.** The count is only in the relays' memory.
 
-**Right.** A query moves little more than it declared. No fix was tried.
+**Right.** A query moves little more than it declared. No fix was built.
+
+**What was weighed.** Relays could refuse a query that is older than all of them. But then a restart of a route would fail every honest query on it, which is worse than one more allowance.
+They could store their counts, and `LineSpending` with them. A relay has no folder today, so that needs one from `configure`, a volume on Kubernetes, and a write before bytes are sent.
+The ledger could hold the counts, but that is a new record, and a read would then wait for the cell.
 
 **Expected failure.** `AllowanceAfterFaultsTest.aRestartOfEveryRelayOnTheRouteGivesNoNewAllowance` reproduces it on real relays in one process.
