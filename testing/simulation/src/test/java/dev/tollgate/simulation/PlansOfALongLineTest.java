@@ -37,7 +37,8 @@ class PlansOfALongLineTest {
                 .mapToObj(index -> line(index, mostCores, random))
                 .toList();
 
-        long admitted = Replay.run(topology(), burst, ReplayOptions.of(counted()), ReplayObserver.NONE).admitted();
+        long admitted = Replay.run(topology(), burst, ReplayOptions.of(counted()), ReplayObserver.NONE)
+                .admitted();
 
         assertThat(admitted).isGreaterThan(queries / 20);
         assertThat(plansLeft).isPositive();
@@ -46,18 +47,19 @@ class PlansOfALongLineTest {
     private Policy counted() {
         return (estate, cell) -> {
             Pricing pricing = Policies.named(Policies.DEFAULT).start(estate, cell);
-            return (Pricing) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {Pricing.class}, (proxy, method, arguments) -> {
-                Object result = method.invoke(pricing, arguments);
-                return result instanceof Planner planner ? counted(planner) : result;
-            });
+            return (Pricing) Proxy.newProxyInstance(
+                    getClass().getClassLoader(), new Class<?>[] {Pricing.class}, (proxy, method, arguments) -> {
+                        Object result = method.invoke(pricing, arguments);
+                        return result instanceof Planner planner ? counted(planner) : result;
+                    });
         };
     }
 
     private Planner counted(Planner planner) {
         return (query, value, room) -> {
             if (--plansLeft <= 0) {
- throw new AssertionError("The cells plan without end.");
-}
+                throw new AssertionError("The cells plan without end.");
+            }
             return planner.plan(query, value, room);
         };
     }
@@ -68,8 +70,13 @@ class PlansOfALongLineTest {
                 .map(site -> new Input("", site, 0, 1 + random.nextInt(mostCores), 0, false, null, site))
                 .toList();
         double runsS = 2 + 10 * random.nextDouble();
-        return new TraceLine(index / 1000.0, runsS, Query.of("q" + index + "@s" + random.nextInt(SITES), runsS, inputs)
-                .withTenant("t" + random.nextInt(20)).withValue(1000 + random.nextInt(9000)).withMaxWaitS(60));
+        return new TraceLine(
+                index / 1000.0,
+                runsS,
+                Query.of("q" + index + "@s" + random.nextInt(SITES), runsS, inputs)
+                        .withTenant("t" + random.nextInt(20))
+                        .withValue(1000 + random.nextInt(9000))
+                        .withMaxWaitS(60));
     }
 
     private static Topology topology() {

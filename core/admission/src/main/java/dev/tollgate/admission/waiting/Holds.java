@@ -154,7 +154,8 @@ final class Holds {
         if (held != state.held()) {
             state.setHeld(held);
         }
-        Claims lacking = hold.needs.map((resource, amount) -> amount - unreserved(states.get(resource)) + states.get(resource).yielded());
+        Claims lacking = hold.needs.map((resource, amount) ->
+                amount - unreserved(states.get(resource)) + states.get(resource).yielded());
         boolean wasShort = hold.isShort;
         hold.isShort = lacking.size() > 0;
         return wasShort && !hold.isShort ? hold.holder : null;

@@ -252,8 +252,8 @@ public final class WaitingRoom {
             holds.giveBack(attempt);
             order.leave(attempt);
             if (wokenBy.remove(attempt) != null) {
- offers.taken();
-}
+                offers.taken();
+            }
         }
     }
 
@@ -318,8 +318,8 @@ public final class WaitingRoom {
             }
         }
         if (lastOffered != null && lastOffering != null) {
- wokenBy.put(lastOffered, lastOffering);
-}
+            wokenBy.put(lastOffered, lastOffering);
+        }
         return lastOffered;
     }
 

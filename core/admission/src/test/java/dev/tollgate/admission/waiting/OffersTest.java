@@ -15,7 +15,8 @@ class OffersTest {
 
     @Test
     void linesThatOfferInVainShareTheBudgetAndHoldUpNoOther() {
-        List<WaitingLine> fluttering = Stream.generate(OffersTest::line).limit(10).toList();
+        List<WaitingLine> fluttering =
+                Stream.generate(OffersTest::line).limit(10).toList();
         Map<WaitingLine, Integer> plans = new HashMap<>();
         for (int ms = 1; ms <= 20_000; ms++) {
             time.moveTo(ms * Timeline.MILLISECOND);
@@ -29,7 +30,9 @@ class OffersTest {
         WaitingLine other = line();
         offers.add(other);
 
-        assertThat(plans.values()).hasSize(10).allSatisfy(count -> assertThat(count).isBetween(280, 320));
+        assertThat(plans.values())
+                .hasSize(10)
+                .allSatisfy(count -> assertThat(count).isBetween(280, 320));
         assertThat(offers.open()).contains(other);
     }
 

@@ -136,8 +136,12 @@ class MeterTest {
                 List.of(new Placement.Part(0, 1, "b", List.of("a", "b"), List.of("b", "c"))),
                 new Placement.Reserved(Map.of("b", 4000L), Map.of("a>b", 1L, "b>c", 1L)),
                 1);
-        Query small = Query.builder("small", 60, List.of(new Input("", List.of("a"), 100, 4, 1, true, null, null))).resultSite("c").build();
-        Query large = Query.builder("large", 60, List.of(new Input("", List.of("a"), 1000, 4, 1, true, null, null))).resultSite("c").build()
+        Query small = Query.builder("small", 60, List.of(new Input("", List.of("a"), 100, 4, 1, true, null, null)))
+                .resultSite("c")
+                .build();
+        Query large = Query.builder("large", 60, List.of(new Input("", List.of("a"), 1000, 4, 1, true, null, null)))
+                .resultSite("c")
+                .build()
                 .withReplaces("small");
         var first = new Event.Admit(2, hour(1), "small", small, new Decision.Admission("small", placement, 0, 1));
         Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> first);

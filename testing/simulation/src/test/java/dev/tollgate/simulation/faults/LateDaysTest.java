@@ -1,25 +1,24 @@
 package dev.tollgate.simulation.faults;
 
-import dev.tollgate.admission.Message;
-import dev.tollgate.replay.world.LeaderProcess;
-import dev.tollgate.replay.world.Watcher;
-import dev.tollgate.pricing.Policies;
-import dev.tollgate.model.Estate;
-import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.replay.world.Scheduler;
-import dev.tollgate.replay.world.Watchers;
 import static dev.tollgate.simulation.faults.Regions.DAY_MS;
 import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.DateCorrection;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.pricing.Policies;
+import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.ReplicaGroup;
+import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.World;
 import java.time.Duration;
 import java.time.Instant;
@@ -123,7 +122,8 @@ class LateDaysTest {
     @CsvSource({"0", "1"})
     void aFoundersDateIsNoProofToAnotherCell(int wrongSite) {
         ClusterConfig config = ClusterConfig.found(new Topology(
-                List.of(new Site("a", "near", 1, 100), new Site("b", "far", 1, 100)), List.of(new Link("a", "b", 10, 0.02, 400))));
+                List.of(new Site("a", "near", 1, 100), new Site("b", "far", 1, 100)),
+                List.of(new Link("a", "b", 10, 0.02, 400))));
         World world = new World(new Estate(config), Policies.named(Policies.DEFAULT));
         world.setDateError(wrongSite, Duration.ofHours(36).toMillis());
         List<Long> days = new ArrayList<>();

@@ -1,6 +1,5 @@
 package dev.tollgate.analysis.querylog;
 
-import dev.tollgate.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -21,6 +20,7 @@ import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replay.ReplaySummary;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -172,7 +172,11 @@ class HistoryImportTest {
     @Test
     @KnownBug("NEW2308")
     void everyRefusedResizeIsInTheTrace() throws IOException {
-        assertThat(trace(admit(0, query("small", "t", 1)), reject(3, query("first", "t", 3).withReplaces("small")), reject(5, query("second", "t", 2).withReplaces("small")))).hasSize(3);
+        assertThat(trace(
+                        admit(0, query("small", "t", 1)),
+                        reject(3, query("first", "t", 3).withReplaces("small")),
+                        reject(5, query("second", "t", 2).withReplaces("small"))))
+                .hasSize(3);
     }
 
     @Test
