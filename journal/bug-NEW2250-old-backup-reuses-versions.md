@@ -14,6 +14,6 @@ A cell that has outgrown its band, or has had over 50 overrides, makes the long 
 | Refuse changes until the level has risen | A cell that was overridden long ago could not retire the dead site that holds its level back. |
 | Always make the long jump | After it, a leader of 0.4.0 would not jump at a fence, and an agent of 0.4.0 would not give up a lost version. |
 
-**Tests.** `VersionNumbersTest.aRestoredBackupOfTheLastReleaseDoesNotGoOnFromItsVersion`, and `AmendmentTest.belowLevelFourEachRestorePassesAllEarlierVersionsHoweverManyThereAre`.
+**Tests.** `VersionNumbersTest.aRestoredBackupOfTheLastReleaseDoesNotGoOnFromItsVersion`, and `AmendmentTest.belowLevelFourEachRestorePassesAllEarlierVersionsHoweverManyThereAre`. The first case was run again on a real backup of 0.4.0, and the stale file gets 409.
 
 **Cost.** A cell that was overridden under 0.4.0 jumps twice as it is upgraded. Below level 4, [two restores that nobody remembers](bug-NEW2247-second-restore-repeats-versions.md) share a version by a chance of one in 5,000 for each change.

@@ -38,7 +38,10 @@ final class Doorway extends NioTransport {
                 int port = ((InetSocketAddress) server.channel().localAddress()).getPort();
                 Handshakes<Channel> handshakes = handshakesByPort.get(port);
                 if (handshakes != null) {
-                    handshakes.begun(channel);
+                    if (!handshakes.admit(channel)) {
+                        channel.unsafe().closeForcibly();
+                        return;
+                    }
                     var unused = channel.closeFuture().addListener(closed -> handshakes.ended(channel));
                 }
                 ClientConnections guard = byPort.get(port);

@@ -1,5 +1,6 @@
 package dev.tollgate.transport;
 
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -11,7 +12,11 @@ import java.util.function.Consumer;
 public final class Handshakes<C> {
     public static final int LIMIT = (int) Math.min(1024, ClientConnections.fileDescriptors() / 8);
 
+    /** A socket keeps its descriptor until its own loop has closed it, and a burst can outrun that loop. */
+    private static final int MOST_CLOSING = Math.max(1, LIMIT / 8);
+
     private final Set<C> pending = new LinkedHashSet<>();
+    private final Set<C> closing = new HashSet<>();
     private final Consumer<C> close;
 
     /** {@code close} is called on any thread, and must not block. */
@@ -19,22 +24,29 @@ public final class Handshakes<C> {
         this.close = close;
     }
 
-    public void begun(C channel) {
+    /** If it returns false, close the channel at once. */
+    public boolean admit(C channel) {
         C oldest = null;
         synchronized (this) {
             if (pending.size() >= LIMIT) {
+                if (closing.size() >= MOST_CLOSING) {
+                    return false;
+                }
                 oldest = pending.iterator().next();
                 pending.remove(oldest);
+                closing.add(oldest);
             }
             pending.add(channel);
         }
         if (oldest != null) {
             close.accept(oldest);
         }
+        return true;
     }
 
     /** Call it when the handshake succeeds, and when the channel closes. */
     public synchronized void ended(C channel) {
         pending.remove(channel);
+        closing.remove(channel);
     }
 }

@@ -9,7 +9,6 @@ import java.nio.channels.FileLock;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -139,9 +138,7 @@ public record Tokens(List<Token> tokens) {
         Path lock = file.resolveSibling("." + file.getFileName() + ".lock");
         try (FileChannel channel = FileChannel.open(lock, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
                 FileLock unused = channel.lock()) {
-            Path draft = file.resolveSibling(file.getFileName() + ".new");
-            Documents.write(draft, new Tokens(edit.make()));
-            Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+            Documents.replace(file, new Tokens(edit.make()));
         }
     }
 

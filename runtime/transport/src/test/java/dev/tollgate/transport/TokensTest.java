@@ -7,6 +7,7 @@ import dev.tollgate.transport.Tokens.Grant;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -66,6 +67,22 @@ class TokensTest {
         }
         commands.shutdown();
         assertThat(Tokens.read(file).tokens()).hasSize(40);
+    }
+
+    @Test
+    void aRevocationKeepsWhoMayReadTheFile(@TempDir Path etc) throws IOException {
+        Path file = etc.resolve("tokens.json");
+        Tokens.add(file, "leaked", Set.of(Grant.ADMIN), null);
+        Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw----r--"));
+        if (Files.getAttribute(file, "unix:uid").equals(0)) {
+            Files.setAttribute(file, "unix:uid", 65534);
+        }
+        Object before = Files.readAttributes(file, "unix:uid,gid,mode");
+
+        Tokens.revoke(file, "leaked");
+
+        assertThat(Files.readAttributes(file, "unix:uid,gid,mode")).isEqualTo(before);
+        assertThat(Tokens.read(file).tokens()).isEmpty();
     }
 
     @Test

@@ -36,7 +36,10 @@ final class RaftListener extends ChannelInboundHandlerAdapter {
         Channel channel = (Channel) connection;
         Handshakes<Channel> handshakes = context.channel().attr(HANDSHAKES).get();
         if (handshakes != null) {
-            handshakes.begun(channel);
+            if (!handshakes.admit(channel)) {
+                channel.unsafe().closeForcibly();
+                return;
+            }
             var unused = channel.closeFuture().addListener(closed -> handshakes.ended(channel));
         }
         context.fireChannelRead(channel);

@@ -35,7 +35,7 @@ public final class Backup {
             // A new leader may have replaced the last entries meanwhile.
             long synced = Math.min(syncedBefore, syncedIndex(source));
             DataFolder copy = copy(frozen, lock.draft);
-            verify(copy, source.scratch());
+            verify(copy, lock.links);
             requireEntry(copy, synced, source);
             Folders.publish(lock.draft, whole);
         }

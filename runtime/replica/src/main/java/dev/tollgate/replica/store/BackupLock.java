@@ -67,19 +67,26 @@ final class BackupLock implements Closeable {
 
     private void deleteLeftovers() throws IOException {
         List<Path> leftovers = new ArrayList<>(Folders.list(source.scratch()));
-        leftovers.removeIf(entry -> !entry.getFileName().toString().startsWith(LINKS));
+        leftovers.removeIf(entry -> !holdsLinks(entry));
         // Through this channel, since closing any other would release the lock.
         String lastDraft = new String(Channels.newInputStream(file).readAllBytes(), UTF_8);
         if (DRAFT.matcher(lastDraft).matches()) {
             leftovers.add(Path.of(lastDraft));
         }
-        for (Path leftover : leftovers) {
-            try {
-                Folders.delete(leftover);
-            } catch (IOException fault) {
-                LoggerFactory.getLogger(BackupLock.class)
-                        .warn("An earlier backup left {}, which is for you to delete: {}", leftover, fault.toString());
-            }
+        leftovers.forEach(BackupLock::deleteLeftover);
+    }
+
+    static boolean holdsLinks(Path inScratch) {
+        return inScratch.getFileName().toString().startsWith(LINKS);
+    }
+
+    /** It may be another user's, and is in nobody's way. */
+    static void deleteLeftover(Path leftover) {
+        try {
+            Folders.delete(leftover);
+        } catch (IOException fault) {
+            LoggerFactory.getLogger(BackupLock.class)
+                    .warn("An earlier backup left {}, which is for you to delete: {}", leftover, fault.toString());
         }
     }
 

@@ -73,7 +73,9 @@ public record DataFolder(Path root, Identity identity) {
     /** Files there without the mark mean a downgrade, so the mark is made before any other, and never deleted. */
     private void emptyScratch() throws IOException {
         for (Path entry : Folders.list(Files.createDirectories(scratch()))) {
-            if (!List.of(startsKeptMark(), catchUpOrders(), stopMark()).contains(entry)) {
+            if (BackupLock.holdsLinks(entry)) {
+                BackupLock.deleteLeftover(entry);
+            } else if (!List.of(startsKeptMark(), catchUpOrders(), stopMark()).contains(entry)) {
                 Folders.delete(entry);
             }
         }

@@ -37,6 +37,24 @@ class DataFolderTest {
         assertThat(DataFolder.existing(root).identity()).isEqualTo(EU);
     }
 
+    /** Tests may run as root, so a path that is too long to delete stands in for another user's files. */
+    @Test
+    void aBackupsLinksThatCannotBeDeletedDoNotPreventAStart() throws IOException {
+        DataFolder data = new DataFolder(root, EU);
+        data.claim().close();
+        String deep = ("d".repeat(200) + "/").repeat(12);
+        Path outside = root.resolve("outside");
+        Files.createDirectories(outside.resolve(deep));
+        Path inside = Files.createDirectories(data.scratch().resolve("backup-1/" + deep))
+                .resolve("inside");
+        Files.move(outside, inside);
+        try {
+            data.claim().close();
+        } finally {
+            Files.move(inside, outside);
+        }
+    }
+
     @Test
     void aLaterFormatIsRefused() throws IOException {
         Files.writeString(root.resolve("identity.json"), "{\"format\": 2, \"shards\": []}");
