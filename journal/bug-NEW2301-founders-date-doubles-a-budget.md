@@ -11,3 +11,5 @@ Found by a tester that was a model, on real processes. One site of two was 36 h 
 **Test.** `LateDaysTest.aFoundersDateIsNoProofToAnotherCell`.
 
 **Cost.** Until every cell has proven a date, a day's bills end a minute after midnight.
+
+**What failed.** Two tests with a wrong date passed without the fix, since the simulation's replicas always have the true one. So the test checks the rule itself.

@@ -319,6 +319,15 @@ class TrueFiguresTest {
     }
 
     @Test
+    void aMonthlyBudgetThatHidesBehindADailyOneIsCuredWithIt() throws IOException {
+        write("{name: etl, max_daily_usd: 12, max_monthly_usd: 370}", 24, index -> line(index, 3600 * index, TRANSFER));
+
+        JsonNode report = report("replay", "--compare=tollgate", "--today=tollgate");
+
+        assertThat(report.at("/changes/best/0/description").asText()).contains("max_daily_usd", "max_monthly_usd");
+    }
+
+    @Test
     void aCapOnEachQuerysBillIsNamedWithItsTenant() throws IOException {
         write("{name: etl, max_query_usd: 0.01}", 3, index -> line(index, 20 * index, TRANSFER));
 

@@ -118,27 +118,24 @@ class LateDaysTest {
         }
     }
 
-    @ParameterizedTest
-    @CsvSource({"0", "1"})
-    void aFoundersDateIsNoProofToAnotherCell(int wrongSite) {
+    @Test
+    void aFoundersDateIsNoProofToAnotherCell() {
         ClusterConfig config = ClusterConfig.found(new Topology(
                 List.of(new Site("a", "near", 1, 100), new Site("b", "far", 1, 100)),
                 List.of(new Link("a", "b", 10, 0.02, 400))));
         World world = new World(new Estate(config), Policies.named(Policies.DEFAULT));
-        world.setDateError(wrongSite, Duration.ofHours(36).toMillis());
-        List<Long> days = new ArrayList<>();
+        List<String> told = new ArrayList<>();
         world.found(config, new Watcher() {
             @Override
             public void told(LeaderProcess leader, int cell, Message.Gossip gossip) {
-                if (gossip.status() != null && gossip.status().day() != null) {
-                    days.add(gossip.status().day());
-                }
+                told.add((world.group(gossip.cell()).books().provenDate() == null ? "unproven" : "proven")
+                        + (gossip.status().day() == null ? ", no day" : ", a day"));
             }
         });
 
         world.scheduler().runUntil(20 * Scheduler.SECOND);
 
-        assertThat(days).isNotEmpty().allMatch(day -> day <= world.wallMs() / DAY_MS);
+        assertThat(told).contains("unproven, no day", "proven, a day").doesNotContain("unproven, a day");
     }
 
     private static Stage twoSitesWithASpentBudget() {

@@ -80,9 +80,10 @@ public final class Comparison {
         // A slice of a trace has other bursts and other large transfers than the whole, so its bill can differ in sign.
         Function<Remedy, Tried> replay = change -> {
             Recording.Run run = record(change.description(), change.edit().apply(subject), ReplayObserver.NONE);
+            Totals totals = totals(run, tracesPerMonth);
             return new Tried(
-                    new Report.Trial(run.summary(), totals(run, tracesPerMonth), run.afterEndPercent()),
-                    run.obstacles());
+                    new Report.Trial(run.summary(), totals, run.afterEndPercent()),
+                    Remedies.withOverruns(run.obstacles(), totals, tracesPerMonth));
         };
         Map<Remedy, Tried> trials =
                 new HashMap<>(all.parallelStream().collect(Collectors.toMap(change -> change, replay)));

@@ -176,7 +176,7 @@ final class Remedies {
     }
 
     /** The trace's obstacles, and the budgets that would run out only later in the month. The worst first. */
-    private static List<Obstacle> withOverruns(List<Obstacle> met, Totals totals, @Nullable Double tracesPerMonth) {
+    static List<Obstacle> withOverruns(List<Obstacle> met, Totals totals, @Nullable Double tracesPerMonth) {
         double months = tracesPerMonth == null ? 1 : Math.max(1, tracesPerMonth);
         Map<List<?>, Obstacle> all = new LinkedHashMap<>();
         for (Obstacle one : met) {
