@@ -11,3 +11,5 @@ Found by a tester that was a model, on real processes. It is what [RC1](bug-RC1-
 **Test.** `UsageIndexTest.theDateOfALoanChangesNoReport`, and `ProvenDaysTest.eventsThatBearOnlyTheFoundersDateAreCorrectedOnceOneIsProven`.
 
 **Not chosen.** A new cell could log nothing until most sites answer, but a cluster that is being rolled out would then not work.
+
+**What failed.** The first version corrected only up to the first proof. Another tester showed that a proof by sites that disagree still contains the founder's date.

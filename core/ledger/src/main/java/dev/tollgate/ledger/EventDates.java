@@ -68,13 +68,13 @@ public record EventDates(List<Span> spans, List<DateCorrection> corrections) {
         return new EventDates(List.copyOf(rest), List.copyOf(more));
     }
 
-    /** After that event, the date that the cell had from its founder's machine has been set back. */
+    /** After that event, a date that was in doubt has been set back. Only a founder's machine can have put it ahead. */
     EventDates setBack(long seq, long stepMs) {
-        if (stepMs <= LEAST_ERROR_MS) {
+        if (stepMs <= LEAST_ERROR_MS || spans.isEmpty()) {
             return this;
         }
         List<DateCorrection> more = new ArrayList<>(corrections);
-        more.add(new DateCorrection(0, seq, -stepMs));
+        more.add(new DateCorrection(spans.get(0).afterSeq, seq, -stepMs));
         return new EventDates(spans, List.copyOf(more));
     }
 }

@@ -11,6 +11,8 @@ import dev.tollgate.model.TenantLimit;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** eu owns the daily budget of $10. Dates are in days. */
 class ProvenDaysTest {
@@ -53,10 +55,14 @@ class ProvenDaysTest {
         assertThat(spentUsd()).isZero();
     }
 
-    @Test
-    void eventsThatBearOnlyTheFoundersDateAreCorrectedOnceOneIsProven() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void eventsThatBearOnlyTheFoundersDateAreCorrectedOnceOneIsProven(boolean sitesDisagreeAtFirst) {
         cells = new TwoCells(FeatureLevel.FOUR);
         cells.dateMs = 40 * DAY_MS;
+        if (sitesDisagreeAtFirst) {
+            prove(10, 40);
+        }
         spend("early", 1);
         long early = cells.ledger.books().lastSeq();
 

@@ -98,7 +98,7 @@ final class Remedies {
     Remedy widenedFor(List<Obstacle> left) {
         int before = largest.size();
         for (Obstacle one : left) {
-            if (one.refusesAlone()
+            if ((one.refusesAlone() || one.kind().isBudget())
                     && Stream.concat(known.stream(), hidden.stream()).noneMatch(one::isSameAs)
                     && hidden.size() < OBSTACLES_TRIED) {
                 hidden.add(one);
