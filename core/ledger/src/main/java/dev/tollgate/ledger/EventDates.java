@@ -3,6 +3,7 @@ package dev.tollgate.ledger;
 import dev.tollgate.model.DateCorrection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Corrects the dates of events that were logged while the cell could not know the date. That is so from its founding until
@@ -20,61 +21,76 @@ public record EventDates(List<Span> spans, List<DateCorrection> corrections) {
     private static final int MOST_SPANS = 64;
 
     /**
-     * The events from one election on.
+     * The events from one election, or one jump of the log's date, on.
      *
-     * @param leadMs how far the leader's own machine was ahead of the log's date
+     * @param leadMs how far the leader's own machine was ahead of their dates
+     * @param jumpMs the jump with which it began, or 0
      */
-    public record Span(long afterSeq, long leadMs) {}
+    public record Span(long afterSeq, long leadMs, long jumpMs) {}
 
     EventDates known() {
         return spans.isEmpty() ? this : new EventDates(List.of(), corrections);
     }
 
-    /** A leader has been elected after that event. */
-    EventDates opened(long seq, long leadMs) {
-        List<Span> kept = new ArrayList<>(spans);
-        kept.removeIf(span -> span.afterSeq == seq);
-        if (kept.isEmpty() || Math.abs(leadMs - kept.get(kept.size() - 1).leadMs) > LEAST_ERROR_MS) {
-            kept.add(new Span(seq, leadMs));
+    /** A leader has been elected after that event. If the last had heard other clocks, its machine's date counts for nothing. */
+    EventDates opened(long seq, long leadMs, boolean lastHadProof) {
+        List<Span> kept = lastHadProof && !spans.isEmpty() ? List.of(new Span(spans.get(0).afterSeq, 0, 0)) : spans;
+        return new EventDates(with(kept, new Span(seq, leadMs, 0)), corrections);
+    }
+
+    /** After that event, the log's date has moved by that much. */
+    EventDates moved(long seq, long stepMs, boolean everProven) {
+        if (spans.isEmpty() || isSmall(stepMs)) {
+            return this;
         }
-        return new EventDates(
-                List.copyOf(kept.subList(Math.max(0, kept.size() - MOST_SPANS), kept.size())), corrections);
+        long leadMs = spans.get(spans.size() - 1).leadMs;
+        if (stepMs < 0 || (!everProven && isSmall(leadMs))) {
+            // No outage explains it, so the founder's date was wrong.
+            return new EventDates(spans, plus(List.of(new DateCorrection(spans.get(0).afterSeq, seq, stepMs))));
+        }
+        List<Span> all = with(spans, new Span(seq, leadMs - stepMs, stepMs));
+        return isSmall(leadMs - stepMs)
+                ? new EventDates(List.of(), plus(byLeads(all)))
+                : new EventDates(all, corrections);
     }
 
     /**
-     * After that event, a date that was in doubt has moved on. The last span was early by all of that. An earlier one was by
-     * some part of it, and only its leader's machine can tell which.
+     * The date has come to where the leader's machine had it, so the error dates from its election, and not from a later pause.
+     * Before that, only earlier leaders' machines can tell how much of it there was. They count as far as the jumps allow.
      */
-    EventDates movedOn(long seq, long stepMs) {
-        if (stepMs <= LEAST_ERROR_MS) {
-            return this;
-        }
-        List<Span> rest = new ArrayList<>(spans);
-        List<DateCorrection> more = new ArrayList<>(corrections);
-        long lastSeq = seq;
-        long byMs = stepMs;
-        for (int place = spans.size() - 1; place >= 0; place--) {
+    private static List<DateCorrection> byLeads(List<Span> spans) {
+        List<DateCorrection> found = new ArrayList<>();
+        long byMs = 0;
+        for (int place = spans.size() - 2; place >= 0; place--) {
             Span span = spans.get(place);
-            byMs = place == spans.size() - 1 ? byMs : Math.min(byMs, span.leadMs);
-            if (byMs <= LEAST_ERROR_MS) {
+            Span next = spans.get(place + 1);
+            long mostMs = byMs + next.jumpMs;
+            if (span.leadMs <= LEAST_ERROR_MS || span.leadMs > mostMs + LEAST_ERROR_MS) {
                 break;
             }
-            rest.set(place, new Span(span.afterSeq, span.leadMs - byMs));
-            if (span.afterSeq < lastSeq) {
-                more.add(new DateCorrection(span.afterSeq, lastSeq, byMs));
+            byMs = Math.min(span.leadMs, mostMs);
+            if (span.afterSeq < next.afterSeq) {
+                found.add(new DateCorrection(span.afterSeq, next.afterSeq, byMs));
             }
-            lastSeq = span.afterSeq;
         }
-        return new EventDates(List.copyOf(rest), List.copyOf(more));
+        return found;
     }
 
-    /** After that event, a date that was in doubt has been set back. Only a founder's machine can have put it ahead. */
-    EventDates setBack(long seq, long stepMs) {
-        if (stepMs <= LEAST_ERROR_MS || spans.isEmpty()) {
-            return this;
+    /** The first stays, since it says where the doubt began. */
+    private static List<Span> with(List<Span> spans, Span last) {
+        List<Span> all = new ArrayList<>(spans);
+        all.add(last);
+        if (all.size() > MOST_SPANS) {
+            all.remove(1);
         }
-        List<DateCorrection> more = new ArrayList<>(corrections);
-        more.add(new DateCorrection(spans.get(0).afterSeq, seq, -stepMs));
-        return new EventDates(spans, List.copyOf(more));
+        return List.copyOf(all);
+    }
+
+    private List<DateCorrection> plus(List<DateCorrection> more) {
+        return Stream.concat(corrections.stream(), more.stream()).toList();
+    }
+
+    private static boolean isSmall(long ms) {
+        return -LEAST_ERROR_MS <= ms && ms <= LEAST_ERROR_MS;
     }
 }
