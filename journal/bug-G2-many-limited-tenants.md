@@ -10,7 +10,7 @@ Found by a tester that was a model, on real processes. A thousand tenants at the
 
 **Fix.** Only in part. The walks are gone, and a removed tenant's resources are hidden, though they keep their indexes. The recalls remain, and a refusal at a quota now [waits for news](bug-J18-release-on-its-way.md) if another cell holds some of it.
 
-**Test.** `LateNewsTest.aTenantsFirstQueryHasItsWholeQuotaAtAnyCellThoughItMayNotWait` passes. `CapacityViewTest.aLimitThatWasRemovedLeavesTheView` passes.
+**Test.** `LateNewsTest.aTenantsFirstQueryHasItsWholeQuotaAtAnyCellThoughItMayNotWait` passes. It replaces an expected failure whose bound no system could meet, and allows two of the longest round trips more. `CapacityViewTest.aLimitThatWasRemovedLeavesTheView` passes.
 
 **Run again,** with `testing/benchmarks/limits.py tenants`, three times each way on a quiet machine of 32 cores (AMD EPYC):
 
@@ -29,4 +29,9 @@ So at all cells but one, such a query must wait for a round trip that a tenant w
 
 Nor can the query be refused at once instead. Its tenant uses nothing, so `over_quota` would be false. For the same reason, a refusal at a quota must wait for news of releases.
 
-**Checked.** Another model accepted that for the recall. It does not show that the 429s under overload are needed, nor a wait of half a second for news, so those stay open. They have no expected failure.
+**Checked.** Another model accepted that for the recall. It does not show that the 429s under overload are needed, nor a wait of half a second for news, so those stay open.
+
+**The 429s,** by reading. A node sheds queries once it has had more open at a cell than that answers in a second, as [the manual](../docs/performance.md#overload) says. Queries that wait for a recall are open for longer, so they reach that sooner.
+A 429 decides nothing. To leave them out of the count would let any tenant with a quota flood a cell. Nothing was changed, and no other model has checked this.
+
+**Expected failure,** for the half second: `LateNewsTest.aRefusalAtAQuotaWaitsOnlyUntilEveryCellHasSpoken`. Gossip now says how new it is, so the fixed wait could go at level 4. That was not tried, since it is only speed.

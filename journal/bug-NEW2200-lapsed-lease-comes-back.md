@@ -9,6 +9,10 @@ An admission can still be lost if more than four lines were in doubt in one chec
 
 **Cause.** The checkpoint and the log are the same bytes, whether the old leader ended that lease or kept it. Even a renewal is logged either way. To end it would stop a holder that was promised its room.
 
-**Cure, not tried.** While the readings differ on a lease, answer 503 for its ID, and let it run out.
+**Tried,** by reading and argument. No code was changed.
+
+- *Another witness.* The old process's working copy of its history had the release. But 0.4.0 writes that with no log, and does not flush it at a stop. A running replica of 0.4.0 could be asked, but none is left in an upgrade with every node stopped.
+- *Refusing.* The leader could answer 503 for that ID until its lease has run out. That also stops the holder whose lease was rightly kept on its standing share, which is the likelier reading, since the other needs LE1 too.
+  And it does not remove the wrong answer. One reading has a release event that the other lacks, so every later event has two numbers, of which clients have read one.
 
 **Test.** The expected failure in `OldCheckpointReadingTest`.

@@ -53,6 +53,8 @@ class LateInputsTest implements Outbox {
     private final Deque<Batch> log = new ArrayDeque<>();
     private final List<Entry> proposed = new ArrayList<>();
     private final List<Message.Probe> probes = new ArrayList<>();
+    private final Deque<Runnable> lookUps = new ArrayDeque<>();
+    private boolean defersLookUps;
     private long now;
 
     @Override
@@ -67,6 +69,56 @@ class LateInputsTest implements Outbox {
     @Override
     public void sendToSite(String site, Message.Probe probe) {
         probes.add(probe);
+    }
+
+    @Override
+    public void lookUp(String owner, Runnable reading, Runnable refusal) {
+        if (defersLookUps) {
+            lookUps.add(reading);
+        } else {
+            reading.run();
+        }
+    }
+
+    /** A look-up runs on another thread, so it may hand nothing back to the leader. */
+    @Test
+    void theLookUpThatAnswersTheEndOfAReplacedLongLeaseNeedsNoLeader() {
+        Query old =
+                Query.of("old@s1", 10, List.of(Input.of(List.of("s0"), 1, 4))).withLeaseS(600);
+        Query smaller = Query.of("new@s1", 10, List.of(Input.of(List.of("s0"), 1, 2)))
+                .withLeaseS(600)
+                .withReplaces(old.id());
+        for (Query query : List.of(old, smaller)) {
+            send(new Request.Submit(query, 10_000));
+            pass(1000);
+            hear(0, 5000, 0, null, List.of());
+            settle();
+            echo("s0", 10_000);
+            settle();
+        }
+        assertThat(ledger.books().liveLeases()).isOne();
+        assertThat(ledger.tally().admitted()).isEqualTo(2);
+        defersLookUps = true;
+
+        List<Answer> answers = send(new Request.Complete(old.id(), null));
+        settle();
+        leader.resign();
+        lookUps.forEach(Runnable::run);
+
+        assertThat(answers).singleElement().isInstanceOf(Answer.Recorded.class);
+    }
+
+    /** Each of its sweeps is late, and it hears nothing. */
+    @Test
+    void aLeaderThatStaysSlowDoesNotKeepAQueryForEver() {
+        List<Answer> answers = send(new Request.Submit(AT_HOME, 10_000));
+        for (int sweep = 0; sweep < 120; sweep++) {
+            pass(500_000);
+            settle();
+        }
+
+        assertThat(answers).singleElement().isInstanceOf(Answer.Overloaded.class);
+        assertThat(proposed).noneMatch(Entry.Reject.class::isInstance);
     }
 
     @Test

@@ -283,6 +283,14 @@ final class Accounts {
         custody = custody.drained(move);
     }
 
+    void formerOwnerHolds(int move, long amount) {
+        custody = custody.heldByTheFormerOwner(move, amount);
+    }
+
+    void billedUntil(int move, long lastDateMs) {
+        custody = custody.billedUntil(move, lastDateMs);
+    }
+
     void vacated(int other, List<Integer> moves) {
         custody = custody.vacatedBy(other, moves);
     }

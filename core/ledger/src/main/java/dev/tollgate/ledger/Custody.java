@@ -34,8 +34,16 @@ public record Custody(
      *
      * @param sinceMs the lease time at which it logged the move in this form, with the operator's latest word
      * @param vacated the cells that have said that they hold nothing under it. They cannot take more.
+     * @param formerOwnerHolds the most that the former owner's own queries hold, or null if that is not logged
+     * @param billedUntilMs for a budget, the latest date of any cell's bill, or null if that is not logged
      */
-    public record Closing(long sinceMs, Ownership.Move move, List<Integer> vacated, boolean drained) {}
+    public record Closing(
+            long sinceMs,
+            Ownership.Move move,
+            List<Integer> vacated,
+            boolean drained,
+            @Nullable Long formerOwnerHolds,
+            @Nullable Long billedUntilMs) {}
 
     public Custody {
         closings = requireNonNullElse(closings, List.of());
@@ -52,7 +60,7 @@ public record Custody(
         }
         Ownership.Move move = estate.moves().get(number);
         return estate.resource(move.to()).owner() == cell && move.to() < inheritedAtMs.length
-                ? new Closing(inheritedAtMs[move.to()], move, List.of(), false)
+                ? new Closing(inheritedAtMs[move.to()], move, List.of(), false, null, null)
                 : null;
     }
 
@@ -97,7 +105,19 @@ public record Custody(
     }
 
     Custody drained(int move) {
-        return changing(List.of(move), old -> new Closing(old.sinceMs, old.move, List.of(), true));
+        return changing(List.of(move), old -> new Closing(old.sinceMs, old.move, List.of(), true, null, null));
+    }
+
+    Custody heldByTheFormerOwner(int move, long amount) {
+        return changing(
+                List.of(move),
+                old -> new Closing(old.sinceMs, old.move, old.vacated, old.drained, amount, old.billedUntilMs));
+    }
+
+    Custody billedUntil(int move, long dateMs) {
+        return changing(
+                List.of(move),
+                old -> new Closing(old.sinceMs, old.move, old.vacated, old.drained, old.formerOwnerHolds, dateMs));
     }
 
     Custody vacatedBy(int cell, List<Integer> moves) {
@@ -107,7 +127,9 @@ public record Custody(
                         old.sinceMs,
                         old.move,
                         Stream.concat(old.vacated.stream(), Stream.of(cell)).toList(),
-                        old.drained));
+                        old.drained,
+                        old.formerOwnerHolds,
+                        old.billedUntilMs));
     }
 
     private Custody changing(List<Integer> moves, UnaryOperator<Closing> change) {
@@ -127,7 +149,13 @@ public record Custody(
             all.add(
                     known != null && (known.drained || known.move.equals(move))
                             ? known
-                            : new Closing(clockMs, move, known == null ? List.of() : known.vacated, false));
+                            : new Closing(
+                                    clockMs,
+                                    move,
+                                    known == null ? List.of() : known.vacated,
+                                    false,
+                                    known == null ? null : known.formerOwnerHolds,
+                                    known == null ? null : known.billedUntilMs));
         }
         return new Custody(settledSites, settledResources, withheld, inheritedAtMs, all);
     }

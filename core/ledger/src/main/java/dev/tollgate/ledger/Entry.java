@@ -43,6 +43,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Withhold.class, name = "withhold"),
     @JsonSubTypes.Type(value = Entry.Drained.class, name = "drained"),
     @JsonSubTypes.Type(value = Entry.Vacated.class, name = "vacated"),
+    @JsonSubTypes.Type(value = Entry.BilledUntil.class, name = "billed_until"),
+    @JsonSubTypes.Type(value = Entry.FormerOwnerHolds.class, name = "former_owner_holds"),
     @JsonSubTypes.Type(value = Entry.KeepLoan.class, name = "keep_loan"),
     @JsonSubTypes.Type(value = Entry.PassOn.class, name = "pass_on"),
     @JsonSubTypes.Type(value = Entry.Cosign.class, name = "cosign"),
@@ -201,6 +203,12 @@ public sealed interface Entry {
 
     /** That cell holds nothing under the indexes that these moves closed, so its queries need never be outwaited there. */
     record Vacated(int cell, List<Integer> moves) implements Entry {}
+
+    /** No bill was made after that date under the index that this move closed. It is of feature level 4. */
+    record BilledUntil(int move, long dateMs) implements Entry {}
+
+    /** The most that the former owner's own queries hold under the index that this move closed. It is of feature level 4. */
+    record FormerOwnerHolds(int move, long amount) implements Entry {}
 
     /** What the leader can prove of the date. From the first of these on, nothing else moves a budget's day. */
     record DateProven(ProvenDate date) implements Entry {}

@@ -20,6 +20,8 @@ final class TopologyManager {
         handlers.always(Entry.Settle.class, settled -> accounts.settle(settled.sites(), settled.resources()));
         handlers.always(Entry.Withhold.class, withhold -> accounts.withhold(withhold.resource(), withhold.amount()));
         handlers.always(Entry.Drained.class, drained -> accounts.drained(drained.move()));
+        handlers.always(Entry.FormerOwnerHolds.class, holds -> accounts.formerOwnerHolds(holds.move(), holds.amount()));
+        handlers.always(Entry.BilledUntil.class, billed -> accounts.billedUntil(billed.move(), billed.dateMs()));
         handlers.always(Entry.Vacated.class, vacated -> accounts.vacated(vacated.cell(), vacated.moves()));
     }
 

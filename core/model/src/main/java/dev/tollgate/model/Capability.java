@@ -48,6 +48,8 @@ public enum Capability {
     /** What is borrowed of a resource that has moved comes to rest on its present owner's terms alone. */
     SIGNED_OVER_LOANS(FeatureLevel.FOUR),
 
+    /** The bills from before a budget's move end with their period, though the cells that made them are silent. */
+    DATED_BUDGET_MOVES(FeatureLevel.FOUR),
     /** Any replacement that borrows no more than the old query has its pin, and not only one that is logged as a shrink. */
     INHERITED_PINS(FeatureLevel.FOUR),
 

@@ -1,12 +1,16 @@
 package dev.tollgate.admission.cells;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.Custody;
 import dev.tollgate.ledger.Fences;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.Spending;
 import dev.tollgate.ledger.Terms;
+import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Ownership;
 import dev.tollgate.model.Resource;
 import java.util.ArrayList;
@@ -62,14 +66,36 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
 
     /** The most that is in use under the old index. */
     long bound() {
+        if (billsHaveEnded()) {
+            return 0;
+        }
         return switch (state()) {
             // If only a later move is unsettled, what was known of this one holds, and its source may be gone.
             case ANNOUNCED -> move().to() < ledger.custody().settledResources() ? lowestKnown(UNKNOWN) : UNKNOWN;
-            case DRAINING ->
-                lowestKnown(ledger.fenced(move().formerOwner()) ? usedByTheLiving() : usedByTheFormerOwnersCount());
+            case DRAINING -> lowestKnown(usedWhileDraining());
             case OUTWAITING -> lowestKnown(UNKNOWN);
             case DRAINED -> 0;
         };
+    }
+
+    /** Whether it is a budget under whose old index no cell bills any more, and the date of that has yet to be logged. */
+    boolean awaitsItsLastDate() {
+        Custody.Closing closing = closing(number);
+        return resource().isBudget()
+                && ledger.estate().has(Capability.DATED_BUDGET_MOVES)
+                && state() == State.DRAINING
+                && closing != null
+                && closing.billedUntilMs() == null;
+    }
+
+    private boolean billsHaveEnded() {
+        Custody.Closing closing = closing(number);
+        Long lastMs = closing == null ? null : closing.billedUntilMs();
+        if (lastMs == null) {
+            return false;
+        }
+        BillingPeriod period = requireNonNull(BillingPeriod.of(resource().name()));
+        return period.at(ledger.earliestDateMs() - Spending.CLOCK_ERROR_MS) > period.at(lastMs);
     }
 
     /** What this cell answers for under the old index: its reservations, and its loans if it was the owner. */
@@ -94,6 +120,17 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
                 && told(cell, Message.Status::formerReserved) == 0;
     }
 
+    /** What the former owner says that its own queries hold, if the heir has yet to log that. Null at any other cell. */
+    @Nullable
+    Long newlyHeldByTheFormerOwner() {
+        int former = move().formerOwner();
+        boolean isDue = ledger.estate().has(Capability.SIGNED_OVER_LOANS)
+                && ledger.estate().presentOwnerOf(move().from()) == ledger.cell()
+                && !ledger.fenced(former);
+        long held = isDue ? told(former, Message.Status::formerReserved) : UNKNOWN;
+        return held > 0 && held < loggedOfTheFormerOwner() ? held : null;
+    }
+
     /** Of all that the ledger's cell has lent. */
     static List<Message.SignedOver> signedOverFrom(LedgerView lender) {
         List<Message.SignedOver> loans = new ArrayList<>(0);
@@ -116,6 +153,19 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
         boolean isHeir = ledger.estate().presentOwnerOf(move().from()) == ledger.cell();
         return living().mapToLong(cell -> told(cell, Message.Status::bounds))
                 .reduce(Math.min(worked, isHeir ? ledger.custody().withheld(heir()) : UNKNOWN), Math::min);
+    }
+
+    /** A new leader has no gossip from a former owner that is lost, so it goes by the log and by the other cells. */
+    private long usedWhileDraining() {
+        int former = move().formerOwner();
+        if (ledger.fenced(former)) {
+            return usedByTheLiving();
+        }
+        return use(former) == UNKNOWN
+                        && ledger.estate().has(Capability.SIGNED_OVER_LOANS)
+                        && cells().noneMatch(this::isAwaited)
+                ? usedByTheLiving()
+                : usedByTheFormerOwnersCount();
     }
 
     /** That counts the whole of a loan that was signed over, of which this cell may know better. */
@@ -151,7 +201,13 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
     private long mostLeftTo(int cell) {
         Terms.Granted term = ledger.loans().terms().grantedTo(cell);
         Long left = term == null ? null : term.leftAfterLapse(move().from());
-        return hasVacated(cell) ? 0 : requireNonNullElse(left, UNKNOWN);
+        long logged = cell == move().formerOwner() ? loggedOfTheFormerOwner() : UNKNOWN;
+        return hasVacated(cell) ? 0 : Math.min(logged, requireNonNullElse(left, UNKNOWN));
+    }
+
+    private long loggedOfTheFormerOwner() {
+        Custody.Closing closing = closing(number);
+        return closing == null ? UNKNOWN : requireNonNullElse(closing.formerOwnerHolds(), UNKNOWN);
     }
 
     private long use(int cell) {

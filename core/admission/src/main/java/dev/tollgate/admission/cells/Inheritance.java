@@ -51,6 +51,14 @@ final class Inheritance {
             Handover.State state = handover.state();
             byHeir.merge(handover.heir(), bounds[number], Handover::sum);
             timed |= state == Handover.State.OUTWAITING && bounds[number] > 0;
+            Long held = bounds[number] > 0 ? handover.newlyHeldByTheFormerOwner() : null;
+            if (held != null) {
+                due.add(new Entry.FormerOwnerHolds(number, held));
+            }
+            if (bounds[number] > 0 && handover.awaitsItsLastDate() && knowsTheDate()) {
+                due.add(new Entry.BilledUntil(
+                        number, context.calendar().bounds().latestMs()));
+            }
             if (bounds[number] == 0 && state != Handover.State.DRAINED && estate.hasLevel(FeatureLevel.OLDEST)) {
                 due.add(new Entry.Drained(number));
             }
@@ -85,6 +93,12 @@ final class Inheritance {
                 BillingPeriod.DAY.at(ledger.earliestDateMs()),
                 ledger.estate().cellCount(),
                 signedOver.isEmpty() ? null : signedOver);
+    }
+
+    private boolean knowsTheDate() {
+        return states.ledger().provenDate() != null
+                && context.calendar().bounds().hasLatest()
+                && !context.calendar().isInDoubt();
     }
 
     private void noteVacated(int cell, List<Entry> due) {

@@ -91,12 +91,17 @@ public final class BorrowedLoan extends Loan {
     @Override
     void recount(ResourceState resource) {
         Message.Offer offer = offerFor(resource);
+        resource.setStranded(strandedIn(offer, resource.line));
         resource.setMayBeDraining(!isWithinCapacity(resource));
         resource.setBorrowed(
                 outstanding(resource),
                 isAllUsable(resource, offer) ? Long.MAX_VALUE : openShare(resource),
                 offer == null ? 0 : offer.usedByOthers()[resource.line],
                 !state().followsNeed());
+    }
+
+    private static long strandedIn(Message.@Nullable Offer offer, int line) {
+        return offer == null || offer.stranded() == null ? 0 : offer.stranded()[line];
     }
 
     /** The earlier offer is null unless it is of the same version, and named the same resources as draining. */
@@ -127,7 +132,7 @@ public final class BorrowedLoan extends Loan {
         for (int line = 0; line < Math.min(resources.length, offer.lent().length); line++) {
             ResourceState resource = resources[line];
             raiseLent(resource, offer.lent()[line]);
-            resource.setStranded(offer.stranded() == null ? 0 : offer.stranded()[line]);
+            resource.setStranded(strandedIn(offer, line));
             if (resource.sought() != null || (!sought.isEmpty() && sought.containsKey(line))) {
                 resource.setSought(sought.get(line));
                 resource.touch();

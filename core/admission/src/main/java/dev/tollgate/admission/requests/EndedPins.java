@@ -1,20 +1,20 @@
 package dev.tollgate.admission.requests;
 
-import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.loans.BorrowedLoan;
 import dev.tollgate.admission.loans.CellLoans;
 import dev.tollgate.admission.state.LeaderContext;
-import java.util.LinkedHashSet;
+import dev.tollgate.ledger.Applied;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Set;
-import java.util.function.Consumer;
+import java.util.Map;
 
 /**
- * An owner leaves a long lease's room out until that lease's end, if this cell is lost. So the end of such a lease is
- * acknowledged only once each owner that answers has logged a term without its pin.
+ * An owner leaves a long lease's room out until that lease's end, if this cell is lost. So no request about its ID is told
+ * that such a lease has ended until each owner that answers has logged a term without its pin.
  */
-final class EndedPins {
-    private record Waiter(long since, List<BorrowedLoan> loans, Runnable reply) {
+public final class EndedPins {
+    private record Ending(long since, List<BorrowedLoan> loans, List<Runnable> replies) {
         boolean isOver(long now) {
             return now - since >= Promises.LONGEST_WAIT
                     || loans.stream().allMatch(loan -> loan.hasTermFromAfter(since) || loan.ownerIsSilent());
@@ -23,41 +23,53 @@ final class EndedPins {
 
     private final LeaderContext context;
     private final CellLoans loans;
-    private final Set<Waiter> waiters = new LinkedHashSet<>();
+    private final Map<String, Ending> byId = new LinkedHashMap<>();
 
-    EndedPins(LeaderContext context, CellLoans loans) {
+    public EndedPins(LeaderContext context, CellLoans loans) {
         this.context = context;
         this.loans = loans;
     }
 
-    /** For a request that may end the query's lease, and those that it has replaced. */
-    Consumer<Answer> guarding(String id, Consumer<Answer> reply) {
+    /** Call it before the batch's requests are answered. */
+    public void takeUp(Applied applied) {
+        applied.released().forEach(released -> ended(released.decision().id()));
+        applied.vacated().forEach(this::ended);
+    }
+
+    private void ended(String id) {
         List<BorrowedLoan> pinned = loans.behind(context.leases().pinnedFor(id));
-        return answer -> {
-            if (!pinned.isEmpty()
-                    && answer instanceof Answer.Recorded recorded
-                    && !recorded.record().held()) {
-                long since = context.time().stamp();
-                waiters.add(new Waiter(since, pinned, () -> reply.accept(answer)));
-                pinned.forEach(loan -> loan.askForTermAfter(since));
-            } else {
-                reply.accept(answer);
-            }
-        };
+        if (!pinned.isEmpty()) {
+            long since = context.time().stamp();
+            Ending earlier = byId.get(id);
+            byId.put(id, new Ending(since, pinned, earlier == null ? new ArrayList<>() : earlier.replies));
+            pinned.forEach(loan -> loan.askForTermAfter(since));
+        }
+    }
+
+    void whenUnpinned(String id, Runnable reply) {
+        Ending ending = byId.get(id);
+        if (ending == null) {
+            reply.run();
+        } else {
+            ending.replies.add(reply);
+        }
     }
 
     void wake() {
-        for (Waiter waiter : List.copyOf(waiters)) {
-            if (waiter.isOver(context.time().now())) {
-                waiters.remove(waiter);
-                waiter.reply.run();
+        List<Runnable> due = new ArrayList<>();
+        for (var endings = byId.values().iterator(); endings.hasNext(); ) {
+            Ending ending = endings.next();
+            if (ending.isOver(context.time().now())) {
+                due.addAll(ending.replies);
+                endings.remove();
             }
         }
+        due.forEach(Runnable::run);
     }
 
     /** The releases are committed, so their answers stand. */
     void resign() {
-        waiters.forEach(waiter -> waiter.reply.run());
-        waiters.clear();
+        byId.values().forEach(ending -> ending.replies.forEach(Runnable::run));
+        byId.clear();
     }
 }

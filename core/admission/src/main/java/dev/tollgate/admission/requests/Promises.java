@@ -64,13 +64,13 @@ public final class Promises {
     private final EndedPins endedPins;
     private final Set<Waiter> waiters = new LinkedHashSet<>();
 
-    public Promises(LeaderContext context, CellLoans loans) {
+    public Promises(LeaderContext context, CellLoans loans, EndedPins endedPins) {
         this.context = context;
         this.loans = loans;
         states = context.states();
         time = context.time();
         down = new DownResources(context);
-        endedPins = new EndedPins(context, loans);
+        this.endedPins = endedPins;
 
         // Deferred, since the leases that a write-off ended are forgotten only after its outcome is told.
         loans.listen(() -> time.at(time.now(), this::wake));
@@ -81,10 +81,7 @@ public final class Promises {
         parts.at(Parts.Moment.RESIGNATION, this::resign);
     }
 
-    public Consumer<Answer> guarding(Request request, Consumer<Answer> caller) {
-        Consumer<Answer> reply = request instanceof Request.Complete || request instanceof Request.Cancel
-                ? endedPins.guarding(((Request.OfId) request).id(), caller)
-                : caller;
+    public Consumer<Answer> guarding(Request request, Consumer<Answer> reply) {
         return answer -> {
             if (answer instanceof Answer.Recorded recorded && recorded.record().held()) {
                 promise(request, recorded.record(), reply);

@@ -5,12 +5,15 @@ import static dev.tollgate.simulation.faults.Regions.EU;
 import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.simulation.ThreeContinents;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -20,6 +23,32 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A rejection is final, so its reason must be true, also when the cell could not find out in time. */
 class FalseRefusalsTest {
+    /** Most echoes are late for good, so the leader never stops doubting itself. */
+    @Test
+    void aQueryIsNotKeptForEverByALeaderThatCannotTellWhoseSilenceItIs() {
+        Regions slow = new Regions();
+        Scheduler scheduler = slow.stage.scheduler;
+        slow.stage
+                .world
+                .network()
+                .setWeather((delay, delivery) ->
+                        scheduler.after(delay > 20 * Scheduler.MILLISECOND ? 2 * Scheduler.SECOND : delay, delivery));
+        slow.stage.runFor(1.2);
+        List<Answer> answers = new ArrayList<>();
+
+        for (int query = 0; query < 10; query++) {
+            slow.stage
+                    .world
+                    .group(NA)
+                    .leader()
+                    .request(new Request.Submit(slow.pinned(NA, "ap1", 1), 10_000), answers::add);
+            slow.stage.runFor(1);
+        }
+        slow.stage.runFor(60);
+
+        assertThat(answers).hasSize(10);
+    }
+
     @Test
     void idleRoomThatIsOnLoanFarAwayIsNotCalledFull() {
         Regions regions = withRoundTrips(800);

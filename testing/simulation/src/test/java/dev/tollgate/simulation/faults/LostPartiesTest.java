@@ -6,6 +6,7 @@ import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tollgate.admission.Request;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
@@ -185,6 +186,56 @@ class LostPartiesTest {
         regions.complete(id);
 
         assertThat(regions.stage.scheduler.now() - sentAt).isLessThan(Scheduler.SECOND);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRoomComesBackIfItsBorrowerIsLostJustAfterAnotherRequestHasShownTheRelease(boolean repeats) {
+        String id = regions.admit(regions.pinned(EU, "ap1", 320).withLeaseS(86_400));
+        regions.stage.runFor(10);
+        regions.cutOff(AP);
+        regions.stage.scheduler.after(Scheduler.micros(0.2), regions.stage.world.network()::heal);
+        regions.stage.world.group(EU).leader().request(new Request.Complete(id, null), unheard -> {});
+        regions.stage.runFor(0.1);
+
+        regions.ask(id, repeats ? new Request.Complete(id, null) : new Request.Get(id));
+        regions.stage.world.group(EU).stop();
+        regions.stage.runFor(200);
+
+        assertThat(regions.fits(regions.pinned(AP, "ap1", 320)))
+                .as("the room is back")
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {NA, AP})
+    void roomThatEndsWhileTheOldOwnerIsLostIsFreeUnderNewLeadersToo(int heir) {
+        assertFreeUnderNewLeaders(heir, 0);
+    }
+
+    @Test
+    void roomThatEndsBesideALostOldOwnersQueryIsFreeUnderNewLeaders() {
+        regions.admit(regions.pinned(EU, "eu1", 10).withLeaseS(600));
+        assertFreeUnderNewLeaders(AP, 10);
+    }
+
+    private void assertFreeUnderNewLeaders(int heir, int oldOwnersCores) {
+        regions.admit(regions.pinned(NA, "eu1", 1).withLeaseS(600));
+        String most =
+                regions.admit(regions.pinned(NA, "eu1", 319 - oldOwnersCores).withLeaseS(600));
+        regions.move(heir, List.of("eu1"), List.of(), null);
+        regions.stage.world.group(EU).stop();
+        regions.stage.runFor(1);
+        regions.stage.world.group(NA).elect(1, 0);
+        regions.stage.world.group(AP).elect(1, 0);
+        regions.stage.runFor(10);
+        regions.complete(most);
+        regions.stage.runFor(2);
+
+        assertThat(regions.fits(regions.pinned(heir, "eu1", 320 - oldOwnersCores)))
+                .isFalse();
+        assertThat(regions.fits(regions.pinned(heir, "eu1", 319 - oldOwnersCores)))
+                .isTrue();
     }
 
     @Test
