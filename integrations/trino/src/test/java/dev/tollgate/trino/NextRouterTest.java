@@ -12,6 +12,23 @@ import org.junit.jupiter.params.provider.CsvSource;
 class NextRouterTest {
     private final Bench bench = new Bench();
 
+    /** The limit is raised after the admission, to stand for a router of 0.4.0, which did not look at it. */
+    @Test
+    @KnownBug("NEW2327")
+    void aRestartDuringABriefOutageSparesAQueryThatAnOlderRouterAdmittedWithAShortLease() {
+        bench.fra.maxRunTime = "540s";
+        bench.iad.maxRunTime = "540s";
+        bench.restart("lease_s: 600");
+        String id = bench.admit();
+        bench.fra.maxRunTime = "800s";
+        bench.fra.list("old", "ann", id, "RUNNING", 700, "");
+        bench.leases.fault = new IllegalStateException("Tollgate is away.");
+        bench.restart("lease_s: 900");
+        bench.pass(10);
+
+        assertThat(bench.fra.killed).as("the queries that were killed").isEmpty();
+    }
+
     /** Trino ends a query at its limit, so the oldest is just below that, less the margin for a kill. */
     @ParameterizedTest
     @CsvSource(textBlock = """

@@ -25,12 +25,7 @@ final class Allowances {
      *
      * @param ranAt null for the input itself
      */
-    record Transfer(int input, @Nullable String ranAt, String site) {
-        double gbIn(Query query) {
-            Input declared = query.inputs().get(input);
-            return ranAt == null ? declared.gb() : declared.outputGb();
-        }
-    }
+    record Transfer(int input, @Nullable String ranAt, String site) {}
 
     /** Each transfer's routes, with the share of the input that takes each. */
     final Map<Transfer, Map<List<String>, Double>> routes = new HashMap<>();
@@ -44,7 +39,10 @@ final class Allowances {
             add(part, null, part.route());
             add(part, part.site(), part.resultRoute());
         }
-        routes.forEach((transfer, shares) -> count(transfer.site, shares, transfer.gbIn(query) * 1e9 / scale));
+        routes.forEach((transfer, shares) -> {
+            Input input = query.inputs().get(transfer.input);
+            count(transfer.site, shares, (transfer.ranAt == null ? input.gb() : input.outputGb()) * 1e9 / scale);
+        });
     }
 
     /** What may reach that site from others. */
@@ -69,18 +67,6 @@ final class Allowances {
                 .keySet()
                 .forEach(link -> usd.put(link, all == 0 ? 0 : billUsd * weights.getOrDefault(link, 1.0) / all));
         return usd;
-    }
-
-    /** The part that pays for what reaches that site. */
-    double shareOfBill(String site, Query query, Map<String, Double> usdPerByte) {
-        Map<String, Double> usdBySite = new HashMap<>();
-        routes.forEach((transfer, shares) -> shares.forEach((route, share) -> links(route)
-                .forEach(link -> usdBySite.merge(
-                        transfer.site,
-                        share * transfer.gbIn(query) * usdPerByte.getOrDefault(link, 0.0),
-                        Double::sum))));
-        double all = usdBySite.values().stream().mapToDouble(usd -> usd).sum();
-        return all == 0 ? 1 : usdBySite.getOrDefault(site, 0.0) / all;
     }
 
     private double weighed(Map<String, Double> weights) {

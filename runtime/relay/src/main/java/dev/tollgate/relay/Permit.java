@@ -28,7 +28,6 @@ final class Permit {
 
     final Bill bill;
     private final Map<String, Double> usdPerByte;
-    private final double shareOfBill;
     private final double rank;
     final String site;
     private final long allowedBytes;
@@ -159,7 +158,6 @@ final class Permit {
         Allowances allowances = new Allowances(query, placement, scale);
         allowedBytes = allowances.atSite(site);
         usdPerByte = allowances.usdPerByte(placement.usd(), prices);
-        shareOfBill = allowances.shareOfBill(site, query, usdPerByte);
         Map<String, Long> needs = placement.needs(query).kbps();
         allowances.routes.forEach((transfer, shares) -> {
             if (transfer.site().equals(site)) {
@@ -171,14 +169,13 @@ final class Permit {
         });
     }
 
-    /** This site's part of what the query's predecessors have left. It is negative once they have used this site's slack. */
+    /** What the query's predecessors have left. It is negative once they have used this site's slack. */
     private double leftUsd() {
         if (bill.line == null) {
             return Double.POSITIVE_INFINITY;
         }
-        double left = Math.max(0, Allowances.MARGIN * bill.line.billedUsd() - traffic.earlierSites.usd())
+        return Math.max(0, Allowances.MARGIN * bill.line.billedUsd() - traffic.earlierSites.usd())
                 - bill.spent.closeBefore(bill.place());
-        return Math.min(left, left * shareOfBill);
     }
 
     /** For a look at this site's own files, which moves no byte. */

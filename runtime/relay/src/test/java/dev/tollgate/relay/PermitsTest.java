@@ -3,11 +3,17 @@ package dev.tollgate.relay;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
 import dev.tollgate.relay.hop.ReadRefusal;
+import dev.tollgate.testing.KnownBug;
+import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -54,18 +60,40 @@ class PermitsTest {
     }
 
     @Test
-    void theSitesOfOneReplacementShareWhatItsLineHasLeft() {
-        read(routeOf("first", null), 10_000_000);
-        Query split = Query.of("split", 3600, List.of(Input.of(List.of("a"), 0.01, 1)));
-        var parts = List.of(
-                new Placement.Part(0, 0.5, "b", List.of("a", "b"), List.of("b")),
-                new Placement.Part(0, 0.5, "c", List.of("a", "c"), List.of("c")));
-        Permit.Route atB = permits.issue(split, new Placement(parts, PLACEMENT.reserved(), 1), 0, line(1, 1), Map.of())
-                .choose(0, null)
-                .get(0);
+    void aReplacementReadsTheRestAtOneSiteThoughAnotherHasFinished() {
+        read(routeOf("first", null), 5_000_000);
 
-        assertThatThrownBy(() -> atB.charge(2_000_000)).isInstanceOf(ReadRefusal.class);
-        atB.charge(1_250_000);
+        halfAt("b", permits).charge(5_000_000);
+    }
+
+    /** Each of the two relays knows that 8 MB of the 12.5 are gone. */
+    @Test
+    @KnownBug("NEW2328")
+    void theSitesOfOneReplacementShareWhatItsLineHasLeft() {
+        Permits atC = new Permits("c", 1, 100_000);
+        read(routeOf("first", null), 8_000_000);
+        read(halfAt("b", permits), 4_000_000);
+        Permit.Route route = halfAt("c", atC);
+        Estate estate = new Estate(ClusterConfig.found(new Topology(List.of(new Site("c", "r", 1, 1)), List.of())));
+        atC.trafficOf("split")
+                .earlierSites
+                .ask(line(1, 1), "c", estate, question -> Future.succeededFuture(permits.closeBefore(question)));
+
+        assertThatThrownBy(() -> route.charge(4_000_000)).isInstanceOf(ReadRefusal.class);
+    }
+
+    /** Of the first replacement, which reads 5 MB at each of b and c. */
+    private static Permit.Route halfAt(String site, Permits relay) {
+        Input half = Input.of(List.of("a"), 0.005, 1);
+        var parts = List.of(PLACEMENT.parts().get(0), new Placement.Part(1, 1, "c", List.of("a", "c"), List.of("c")));
+        return relay.issue(
+                        Query.of("split", 3600, List.of(half, half)),
+                        new Placement(parts, PLACEMENT.reserved(), 1),
+                        0,
+                        line(1, 1),
+                        Map.of())
+                .choose(site.equals("b") ? 0 : 1, null)
+                .get(0);
     }
 
     private static void read(Permit.Route route, int bytes) {

@@ -1,0 +1,13 @@
+# NEW2328. Each site of one replacement may spend all that its line has left
+
+Status: open
+
+A model found it as what the fix of [NEW2265](bug-NEW2265-line-renews-its-allowance-elsewhere.md) leaves.
+
+A query reads ahead on spare, and its replacement reads at several sites. Together they can pass the line's limit, by less than that one query's allowance. The excess counts against every later replacement, so it does not add up.
+
+**Cause.** Relays ask each other only about a line's earlier queries.
+
+**Tried.** Fixed shares by each site's part of the bill refused honest reads, and were undone. The sites would have to lend each other allowance as they read.
+
+**Expected failure.** `PermitsTest.theSitesOfOneReplacementShareWhatItsLineHasLeft`.
