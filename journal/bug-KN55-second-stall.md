@@ -10,4 +10,4 @@ A cluster of 261 machines loses a site. In [two runs](failover.md), p99 rose to 
 
 **Right.** No second stall. No fix was tried.
 
-**No expected failure.** It needs a cluster of that size, and was not tried again.
+**No expected failure.** It needs a cluster of that size, which one machine cannot hold. A later run on 101 machines did not show it.

@@ -6,7 +6,7 @@ Found by a tester that was a model, on real processes. Root, with a umask of 027
 
 **Cause.** The new file had the command's owner and mode.
 
-**Fix.** It is written as a `DraftFile`, which keeps both.
+**Fix.** It is written as a `DraftFile`, which keeps both. By a reading, root's `replica override` had the same fault, so its order is now readable whatever the umask (`DataFolderTest`).
 
 **Test.** `TokensTest.aRevocationKeepsWhoMayReadTheFile`. The first case was run again, and holds.
 

@@ -1,5 +1,6 @@
 package dev.tollgate.replica;
 
+import dev.tollgate.testing.KnownBug;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,14 @@ class SlowPollsTest {
                 cell.proxy(pair / 3, pair % 3).openSlowly(3200);
             }
             cell.startAll().assertKeeps(cell.admit("first", 1));
+        }
+    }
+
+    @Test
+    @KnownBug("NEW2345")
+    void replicasThatTakeFourSecondsToAnswerDecideWithinAMinute() throws Exception {
+        try (TestCell cell = new TestCell(root, 5, TestCell.PLAIN, 4000).startAll()) {
+            cell.assertKeeps(cell.admit("first", 1));
         }
     }
 

@@ -3,7 +3,6 @@ package dev.tollgate.replica.raft;
 import dev.tollgate.transport.Monotonic;
 import java.io.IOException;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import org.apache.ratis.proto.RaftProtos.ServerRpcProto;
 import org.apache.ratis.server.RaftServer;
@@ -34,7 +33,8 @@ final class CheckQuorum {
     /** Returns the next pause. */
     long step() throws IOException {
         RaftServer.Division division = log.division();
-        long patienceMs = patienceForMajorityMs(division.getId().toString());
+        // Where even the quickest majority is slow, a fixed limit would depose each leader before its first answers.
+        long patienceMs = poller.patienceForMostMs(log.voters());
         RatisSettings.allowSilence(division, patienceMs);
         long limitMs = Math.max(SILENCE_MS, patienceMs);
         if (division.getInfo().isLeader()
@@ -47,15 +47,6 @@ final class CheckQuorum {
             log.transferLeadership(null, SILENCE_MS);
         }
         return PERIOD_MS;
-    }
-
-    /** Where even the quickest majority is slow to answer, a fixed limit would depose each leader before its first answers. */
-    private long patienceForMajorityMs(String self) {
-        List<Long> sorted = log.voters().stream()
-                .map(voter -> voter.equals(self) ? 0 : poller.patienceMs(voter))
-                .sorted()
-                .toList();
-        return sorted.isEmpty() ? 0 : sorted.get(sorted.size() / 2);
     }
 
     /** The followers include a replica that is being added, and does not vote yet. */

@@ -93,7 +93,8 @@ final class ElectionTimer {
 
     private void allowElection(long term, int leastPatience) {
         contact.awaitElection(term);
-        int patience = Math.max(leastPatience, contact.patience());
+        int forRoundTrips = (int) (poller.patienceForMostMs(log.voters()) / RatisSettings.ELECTION_MIN_MS);
+        int patience = Math.max(leastPatience, Math.max(forRoundTrips, contact.patience()));
         if (patience > 1) {
             RatisSettings.lengthenElections(log.division(), patience);
         }

@@ -4,6 +4,7 @@ import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Errors;
 import java.io.IOException;
 import java.security.cert.CertificateException;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -108,6 +109,16 @@ final class StatusPoller implements AutoCloseable {
     /** How long an answer of that replica may take, by what its answers have taken. It allows for opening a connection. */
     long patienceMs(String name) {
         return Math.min(LONGEST_TIMEOUT_MS, ROUND_TRIPS_PER_ANSWER * roundTripsMs.getOrDefault(name, 0L));
+    }
+
+    /** The same for the quickest majority. This replica counts as answering at once, since it never polls itself. */
+    long patienceForMostMs(List<String> voters) {
+        return voters.stream()
+                .mapToLong(this::patienceMs)
+                .sorted()
+                .skip(voters.size() / 2)
+                .findFirst()
+                .orElse(0);
     }
 
     /** Whether that process was the last to answer under the name. */

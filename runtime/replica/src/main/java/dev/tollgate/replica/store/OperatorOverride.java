@@ -7,9 +7,11 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 
 /** Tells a waiting replica to go on with whichever others it can reach, though acknowledged records may be lost. */
@@ -21,8 +23,10 @@ public final class OperatorOverride {
         Path order = data.overrideFile();
         Path draft = order.resolveSibling(order.getFileName() + ".draft");
         boolean unheard;
-        try (FileChannel channel = FileChannel.open(draft, CREATE, WRITE);
+        try (FileChannel channel = FileChannel.open(draft, CREATE, WRITE, LinkOption.NOFOLLOW_LINKS);
                 FileLock held = channel.lock()) {
+            // Root may give the order, with any umask. The folder keeps others out.
+            Files.setPosixFilePermissions(draft, PosixFilePermissions.fromString("rw-r--r--"));
             Files.move(draft, order, StandardCopyOption.ATOMIC_MOVE);
             Folders.awaitDeletion(order, patience);
         } finally {

@@ -11,6 +11,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -53,6 +54,30 @@ class DataFolderTest {
         } finally {
             Files.move(inside, outside);
         }
+    }
+
+    /** The draft that is there already stands in for root's strict umask. */
+    @Test
+    void theReplicasUserCanReadAnotherUsersOverride() throws Exception {
+        DataFolder data = new DataFolder(root, EU);
+        Path order = data.overrideFile();
+        Files.createFile(
+                order.resolveSibling(order.getFileName() + ".draft"),
+                PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+        FutureTask<Void> command = new FutureTask<>(() -> {
+            OperatorOverride.order(data, Duration.ofMinutes(5));
+            return null;
+        });
+        new Thread(command).start();
+        while (!Files.exists(order) && !command.isDone()) {
+            Thread.sleep(5);
+        }
+
+        String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(order));
+        Files.delete(order);
+        command.get();
+
+        assertThat(mode).isEqualTo("rw-r--r--");
     }
 
     @Test
