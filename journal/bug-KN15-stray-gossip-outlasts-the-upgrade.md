@@ -14,6 +14,6 @@ The loans' counters that such gossip raised are [mended](bug-NEW2341-made-up-ret
 **Why no fix seems possible.** Take two runs. In one, the gossip was a stray. In the other, the cell had truly gone back, and only the cell that was then fenced had seen the lost records.
 Every surviving log and message is the same in both. Serving in the second would decide answered IDs anew, so any safe rule refuses in both, as today's does.
 `StoppedCellTest.aCellThatHasGoneBackStaysStoppedAfterTheOnlyCellThatKnewIsFenced` is the second run. After eight elections and a checkpoint, the epoch that a witness names is likewise gone, whether it matched or not.
-Only an operator's word could lift such a stop, and the operator knows no more.
+Only an operator's word could lift such a stop.
 
 **Expected failure.** `StoppedCellTest.aSoundCellServesAgainThoughAnotherWasFencedAfterItsStop`, in the simulation.

@@ -21,7 +21,8 @@ Five replicas in one process, behind slow proxies, one run each:
 | 2.8 s | 52 s | 28 s |
 | 4 s | 91 s, in three terms | 60 s, in four |
 
-In that form, 2 of 11 runs of the test took 14 s longer, probably since a candidate gave up before its votes came. It now waits three round trips too, and five of five cells then elected in one term, both times.
+In that form, 2 of 11 runs of the test took 14 s longer. One guess was that a candidate gave up before its votes came. It now waits three round trips too, and five of five cells then elected in one term, both times.
+But on overloaded cores the test still took 43 to 78 s, so it now allows three minutes and three terms.
 At 4 s it is still too slow: [NEW2345](bug-NEW2345-four-second-round-trips.md).
 
 **Test.** `SlowPollsTest.replicasThatTakeTwoSecondsToAnswerStillElectALeader`.

@@ -10,7 +10,7 @@ An upgraded cluster loses every log and every `NAME.seen.found`, is started, and
 
 **Right.** The nodes agree on one ID.
 
-**Why no safe fix was found.** The cluster that was started on nothing is a new one, and has given answers of its own. Its agent then finds another ID and another log at its replicas' addresses.
+**Why no safe fix was found for the first way.** The cluster that was started on nothing is a new one, and has given answers of its own. Its agent then finds another ID and another log at its replicas' addresses.
 It finds just the same if a twin, founded from the same files, has taken those addresses. Following the twin would decide its clients' IDs anew. So the agent refuses, and [the manual](../docs/node.md) gives the cure. These were argued, not built:
 
 | option | why not |
@@ -18,5 +18,8 @@ It finds just the same if a twin, founded from the same files, has taken those a
 | Follow once every listed replica has the other ID | A twin can have taken every address. |
 | Follow only a cell that was overridden | A twin may have been overridden too. The order does not say which agents it is about. |
 | Give a cluster that starts on nothing no ID | Any twin's node could then stop its cells. |
+
+**The second way** may have a fix, and none was tried. The raise cannot wait for a fenced cell's machines, which may be off for good, and nothing is decided below level 3.
+By a reading, it takes the same ID anyway while its leader knows the first cell's generation, and otherwise those agents take the new ID with a configuration that has it. No test shows this way.
 
 **Expected failure.** `UpgradedClusterIdTest.anAgentFollowsItsCellBackToTheIdOfARestoredBackup`, with a scripted replica. It shows the end of the first of those ways. To the agent, the restored cell looks just like a twin at the same address.

@@ -19,7 +19,7 @@ In DV1 the leader alone held the acknowledged admission. In LE1 a rolling restar
 
 | rule | why |
 | --- | --- |
-| A follower that has agreed with this leader, in this term, gives way. | The difference arose while only the leader answered. |
+| A follower that has agreed with this leader, in this term, gives way. | The difference arose while only the leader answered. That [does not hold](bug-NEW2346-odd-leader-overwrites-old-history.md) for old events that it had yet to digest. |
 | A ledger with fewer admissions at the same entry gives way. | A leader logs only admissions that its own ledger has room for. So where one ledger took a record and another refused it, the proposer almost surely took it, and answered. This needs no memory of who led, which 0.4.0 did not keep. |
 | The largest group wins, once no silent replica could change that. | Nothing tells who has answered, and most replicas are most likely to have. |
 

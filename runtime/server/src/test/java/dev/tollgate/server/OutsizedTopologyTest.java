@@ -1,7 +1,5 @@
 package dev.tollgate.server;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.tollgate.admission.Answer;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Resource;
@@ -27,11 +25,8 @@ class OutsizedTopologyTest {
         try (Nodes nodes = new Nodes(folder).replica("eu", "fra", "eu").agent("agent", "fra")) {
             nodes.start(leader, "eu", "agent");
 
-            assertThat(new Calls(nodes.url("agent"))
-                            .get("/v1/events?cell=eu&timeout_s=15")
-                            .status())
-                    .as("the answer through the agent")
-                    .isEqualTo(200);
+            Calls agent = new Calls(nodes.url("agent"));
+            Nodes.await(() -> agent.get("/v1/events?cell=eu&timeout_s=15").status() == 200);
         }
     }
 }

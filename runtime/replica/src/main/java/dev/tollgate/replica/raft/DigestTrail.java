@@ -8,8 +8,12 @@ import org.jspecify.annotations.Nullable;
 final class DigestTrail {
     private static final int ENTRIES = 8192;
 
-    /** A ledger just after that entry. Its fields travel by their names. */
-    record Mark(Position position, long digest, long admitted) {}
+    /**
+     * A ledger just after that entry. Its fields travel by their names.
+     *
+     * @param undigested how many events from before the upgrade the digest has yet to cover
+     */
+    record Mark(Position position, long digest, long admitted, long undigested) {}
 
     private final @Nullable Mark[] marks = new Mark[ENTRIES];
     private Mark latest;
@@ -33,7 +37,7 @@ final class DigestTrail {
     }
 
     private Mark keep(Position position, Ledger ledger) {
-        Mark mark = new Mark(position, ledger.digest(), ledger.tally().admitted());
+        Mark mark = new Mark(position, ledger.digest(), ledger.tally().admitted(), ledger.undigestedEvents());
         marks[Math.floorMod(position.index(), ENTRIES)] = mark;
         return mark;
     }

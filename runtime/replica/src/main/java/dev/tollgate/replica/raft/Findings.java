@@ -43,6 +43,12 @@ final class Findings {
     /** Those that have the leader's ledger, and were told by an earlier leader to replace it. */
     private final Set<String> overruledTwins = new HashSet<>();
 
+    /** By follower, how many old events were undigested when it last agreed. It has not vouched for those. */
+    private final Map<String, Long> unvouched = new TreeMap<>();
+
+    /** How many were undigested when a difference last appeared. That may be older than the term, and so be the leader's fault. */
+    private long undigestedAtDifference = Long.MAX_VALUE;
+
     private boolean hasServed;
 
     Findings(long term, String self) {
@@ -57,6 +63,9 @@ final class Findings {
         if (same) {
             differences.remove(name);
         } else {
+            if (!differences.containsKey(name)) {
+                undigestedAtDifference = Math.min(undigestedAtDifference, own.undigested());
+            }
             differences.put(name, new Difference(name, theirs, theirs.admitted() - own.admitted()));
         }
         if (same && overruled) {
@@ -66,7 +75,9 @@ final class Findings {
         }
         if (same || overruled || theirs.admitted() < own.admitted()) {
             backers.add(name);
+            unvouched.put(name, same ? own.undigested() : 0);
         }
+        backers.removeIf(backer -> unvouched.getOrDefault(backer, 0L) > undigestedAtDifference);
     }
 
     /** It tells no digest. */

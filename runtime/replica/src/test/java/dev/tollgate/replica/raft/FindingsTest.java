@@ -6,6 +6,7 @@ import dev.tollgate.replica.raft.DigestTrail.Mark;
 import dev.tollgate.replica.store.Position;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -14,6 +15,8 @@ import org.junit.jupiter.params.provider.CsvSource;
  * mean more and fewer admissions, ! that it has been overruled, and > that it was read at a later entry.
  */
 class FindingsTest {
+    private static final List<String> THREE = List.of("self", "one", "two");
+
     @ParameterizedTest(name = "{0}")
     @CsvSource(delimiter = '|', textBlock = """
         all agree                                             | a a              | serves []
@@ -62,8 +65,8 @@ class FindingsTest {
             case "old" -> findings.runsAnOlderRelease(follower);
             default -> {
                 Position at = new Position(1, word.contains(">") ? 8 : 7);
-                Mark theirs = new Mark(at, word.charAt(0), word.contains("+") ? 6 : word.contains("-") ? 4 : 5);
-                findings.compared(follower, new Mark(at, 'a', 5), theirs, word.contains("!"));
+                Mark theirs = new Mark(at, word.charAt(0), word.contains("+") ? 6 : word.contains("-") ? 4 : 5, 0);
+                findings.compared(follower, new Mark(at, 'a', 5, 0), theirs, word.contains("!"));
             }
         }
     }
@@ -73,5 +76,43 @@ class FindingsTest {
             return "serves " + verdict.overruled();
         }
         return verdict.heir() != null ? "yields to " + verdict.heir() : verdict.disputed() ? "is disputed" : "waits";
+    }
+
+    @Test
+    void aLeaderWhoseOldEventsDifferFromMostGivesWay() {
+        Findings findings = afterOneFollowersOldEventsDiffer();
+
+        findings.compared("two", mark('b', 0), mark('x', 0), false);
+
+        assertThat(findings.judge(THREE).heir()).isNotNull();
+        assertThat(findings.judge(THREE).overruled()).isEmpty();
+    }
+
+    @Test
+    void aFollowerWhoseOldEventsDifferFromMostGivesWay() {
+        Findings findings = afterOneFollowersOldEventsDiffer();
+
+        findings.compared("two", mark('b', 0), mark('b', 0), false);
+
+        assertThat(findings.judge(THREE).serves()).isTrue();
+        assertThat(findings.judge(THREE).overruled()).containsExactly("one");
+    }
+
+    /** The other's last answer is from before those events were read, and is examined again at each step. */
+    private static Findings afterOneFollowersOldEventsDiffer() {
+        Findings findings = new Findings(1, "self");
+        for (Mark agreed : List.of(mark('0', 900), mark('a', 500))) {
+            findings.compared("one", agreed, agreed, false);
+            findings.compared("two", agreed, agreed, false);
+            assertThat(findings.judge(THREE).serves()).isTrue();
+        }
+        findings.compared("one", mark('b', 0), mark('x', 0), false);
+        findings.compared("two", mark('a', 500), mark('a', 500), false);
+        assertThat(findings.judge(THREE).overruled()).isEmpty();
+        return findings;
+    }
+
+    private static Mark mark(char digest, long undigested) {
+        return new Mark(new Position(1, 1000 - undigested), digest, 5, undigested);
     }
 }
