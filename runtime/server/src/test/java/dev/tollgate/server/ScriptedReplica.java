@@ -4,6 +4,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
@@ -48,6 +49,7 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
     volatile long generation;
     volatile Position committed = Position.NONE;
     volatile List<Event> history = List.of();
+    volatile List<DateCorrection> corrections = List.of();
     volatile String leader;
     volatile Switchboard network;
     private volatile String name;
@@ -101,6 +103,11 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
     @Override
     public List<Event> events(long after, int limit) {
         return history.stream().skip(after).limit(Math.min(limit, 7)).toList();
+    }
+
+    @Override
+    public List<DateCorrection> dateCorrections() {
+        return corrections;
     }
 
     @Override

@@ -12,6 +12,7 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
@@ -300,6 +301,18 @@ class TopologyTest {
     void noPathOutlastsItsTimeout() throws Exception {
         start(FIRST);
         assertThat(agent.get("/v1/events?cell=new&timeout_s=0").at("/detail")).contains("did not answer in time");
+    }
+
+    @Test
+    void eventsComeWithTheCorrectionsOfTheirDates() throws Exception {
+        us.corrections = List.of(new DateCorrection(2, 6, -7));
+        start(FIRST, us);
+
+        assertThat(answered(() -> agent.get("/v1/events?cell=us"))
+                        .json()
+                        .get("date_corrections")
+                        .toString())
+                .isEqualTo("[{\"after_seq\":2,\"last_seq\":6,\"by_ms\":-7}]");
     }
 
     @Test
