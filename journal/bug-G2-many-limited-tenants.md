@@ -24,7 +24,7 @@ Nobody got 429 or 503, so the promises of a decision within 2 s and of fair shar
 
 On four cores of an overloaded machine, the first 1,000 took 4.2 s with limits and 2.2 s without, and only the unlimited tenants got any 429. In an earlier overloaded run, 45% of the first burst with limits got 429. The polite tenant was always admitted.
 
-**Why the rest cannot be fixed.** Let two cells each get a tenant's first query, of its whole quota, at the same moment. If each could admit without a message, both would, and the quota would be overbooked.
+**Why the recall cannot be fixed.** Let two cells each get a tenant's first query, of its whole quota, at the same moment. If each could admit without a message, both would, and the quota would be overbooked.
 So at all cells but one, such a query must wait for a round trip that a tenant without a quota does not need. The one cell cannot be spared either: the others must hold their standing shares, or the tenant would stop everywhere when it is lost.
 
 Nor can the query be refused at once instead. Its tenant uses nothing, so `over_quota` would be false. For the same reason, a refusal at a quota must wait for news of releases.
@@ -32,6 +32,6 @@ Nor can the query be refused at once instead. Its tenant uses nothing, so `over_
 **Checked.** Another model accepted that for the recall. It does not show that the 429s under overload are needed, nor a wait of half a second for news, so those stay open.
 
 **The 429s,** by reading. A node sheds queries once it has had more open at a cell than that answers in a second, as [the manual](../docs/performance.md#overload) says. Queries that wait for a recall are open for longer, so they reach that sooner.
-A 429 decides nothing. To leave them out of the count would let any tenant with a quota flood a cell. Nothing was changed, and no other model has checked this.
+A 429 decides nothing. Another model accepted that they are no bug. They are not unavoidable: such queries could have a bound of their own for each tenant.
 
 **Expected failure,** for the half second: `LateNewsTest.aRefusalAtAQuotaWaitsOnlyUntilEveryCellHasSpoken`. Gossip now says how new it is, so the fixed wait could go at level 4. That was not tried, since it is only speed.

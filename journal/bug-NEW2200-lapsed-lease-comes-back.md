@@ -15,4 +15,6 @@ An admission can still be lost if more than four lines were in doubt in one chec
 - *Refusing.* The leader could answer 503 for that ID until its lease has run out. That also stops the holder whose lease was rightly kept on its standing share, which is the likelier reading, since the other needs LE1 too.
   And it does not remove the wrong answer. One reading has a release event that the other lacks, so every later event has two numbers, of which clients have read one.
 
+**Checked.** Another model accepted that only for the lapsed lease in an upgrade with every node stopped. Two things are left to try: ask a replica of 0.4.0 in a rolling upgrade, and refuse to start when too many lines are in doubt.
+
 **Test.** The expected failure in `OldCheckpointReadingTest`.

@@ -11,6 +11,9 @@ Status: fixed
 **Fix.** Gossip says how much of a cell's use is only held, and for what value and allowance (`Message.Hold`). The owner passes that on. A query that outranks the hold is planned on that room (`HeldElsewhere`).
 Its cell then says how much it lacks for such queries, and the holding cell gives that much up. The hold itself stays, and takes the room back when it falls free.
 
+**What failed.** At first, the room that was given up was simply free, and a tester that was a model saw cheap waiters take it. Every other cell now leaves it alone (`roomThatAHoldGivesUpGoesToNoCheapWaiter`).
+A borrower's hold also ended afterwards: [NEW2329](bug-NEW2329-hold-ends-after-a-pass.md).
+
 **Test.** `LineAcrossLeadersTest.anotherCellsQueryThatIsWorthMoreThanAHoldTakesItsRoom` was the expected failure. It now also has a borrower as the holder, a third cell, and guarantees. Cheaper queries are still refused, and the waiter is still admitted.
 
 **Cost.** One more field in each half of the gossip, which 0.4.0 neither sends nor reads. If several other cells have holds on one resource, a query must outrank them all.

@@ -9,6 +9,6 @@ A router of 0.4.0 has a `lease_s` below Trino's limit. It is replaced while Toll
 **Cause.** The old router kept no record of its renewals.
 
 **Tried.** Only argued, and there seems to be no fix. All that the new router can see is the same whether the last renewal was a second ago or never came. In the second case the query runs on room that may have been given away.
-The query already runs, so there is nothing left to refuse, and a router that refused to start would leave it running too. No other model has checked this.
+The query already runs, so there is nothing left to refuse, and a router that refused to start would leave it running too. Another model has accepted this.
 
 **Expected failure.** `NextRouterTest.aRestartDuringABriefOutageSparesAQueryThatAnOlderRouterAdmittedWithAShortLease`.

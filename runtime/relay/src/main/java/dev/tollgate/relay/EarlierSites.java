@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** What the queries that one query has replaced have read at other sites, by the word of the relays there. */
 final class EarlierSites {
     /** A query is often moved because its site is lost, so its first read does not wait for longer. */
-    private static final long LONGEST_WAIT_MS = 3000;
+    static final long LONGEST_WAIT_MS = 3000;
 
     private final Map<String, Double> usdBySite = new ConcurrentHashMap<>();
     private Future<?> round = Future.succeededFuture();
@@ -32,7 +32,11 @@ final class EarlierSites {
 
     /** Asks those that have yet to answer. It never fails, and waits only for the first round of questions. */
     synchronized Future<?> ask(
-            Lease.Line line, String here, Estate estate, Function<LineQuestion, Future<Double>> relays) {
+            Lease.Line line,
+            String here,
+            Estate estate,
+            Function<LineQuestion, Future<Double>> relays,
+            long longestWaitMs) {
         if (round.isComplete()) {
             round = Future.join(line.sites().stream()
                     .filter(site -> !site.equals(here) && !usdBySite.containsKey(site))
@@ -42,7 +46,7 @@ final class EarlierSites {
                     .toList());
         }
         if (firstRound == null) {
-            firstRound = round.timeout(LONGEST_WAIT_MS, TimeUnit.MILLISECONDS).otherwiseEmpty();
+            firstRound = round.timeout(longestWaitMs, TimeUnit.MILLISECONDS).otherwiseEmpty();
         }
         return firstRound;
     }

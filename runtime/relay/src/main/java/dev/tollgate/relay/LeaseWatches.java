@@ -17,9 +17,11 @@ final class LeaseWatches {
     private final Records records;
     private final Topologies topologies;
     private final Permits permits;
+    private final long lineWaitMs;
     private final Map<Records.Holder, LeaseWatch> watches = new HashMap<>();
 
-    LeaseWatches(Records records, Topologies topologies, Permits permits) {
+    LeaseWatches(Records records, Topologies topologies, Permits permits, long lineWaitMs) {
+        this.lineWaitMs = lineWaitMs;
         this.records = records;
         this.topologies = topologies;
         this.permits = permits;
@@ -51,7 +53,7 @@ final class LeaseWatches {
         Lease.Line line = permit.bill.line();
         return line == null
                 ? Future.succeededFuture()
-                : permit.traffic.earlierSites.ask(line, permit.site, topologies.estate(), relays);
+                : permit.traffic.earlierSites.ask(line, permit.site, topologies.estate(), relays, lineWaitMs);
     }
 
     synchronized void step() {

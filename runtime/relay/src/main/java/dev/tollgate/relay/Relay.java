@@ -43,13 +43,13 @@ public final class Relay implements AutoCloseable {
 
     /** Returns once it listens. */
     public static Relay start(Path configFile) throws IOException {
-        return start(configFile, Runtime.getRuntime().maxMemory());
+        return start(configFile, Runtime.getRuntime().maxMemory(), EarlierSites.LONGEST_WAIT_MS);
     }
 
-    static Relay start(Path configFile, long heapBytes) throws IOException {
+    static Relay start(Path configFile, long heapBytes, long lineWaitMs) throws IOException {
         Relay relay = new Relay();
         try {
-            relay.assemble(ConfigFile.watch(configFile), heapBytes);
+            relay.assemble(ConfigFile.watch(configFile), heapBytes, lineWaitMs);
             return relay;
         } catch (IOException | RuntimeException fault) {
             relay.close();
@@ -69,7 +69,7 @@ public final class Relay implements AutoCloseable {
         }
     }
 
-    private void assemble(Watched<NodeConfig> file, long heapBytes) throws IOException {
+    private void assemble(Watched<NodeConfig> file, long heapBytes, long lineWaitMs) throws IOException {
         stopSteps.push(file::close);
         NodeConfig config = file.get();
         NodeConfig.Relay settings = requireNonNull(config.relay());
@@ -101,7 +101,8 @@ public final class Relay implements AutoCloseable {
         LeaseWatches leases = new LeaseWatches(
                 records,
                 new Topologies(vertx, records, founding, rates, settings.scale()),
-                new Permits(config.site(), settings.scale(), heapBytes / 8));
+                new Permits(config.site(), settings.scale(), heapBytes / 8),
+                lineWaitMs);
         Forwarder forwarder = new Forwarder(
                 vertx, tls, file::get, files, new Forwarder.Limits(mostReads, -1), links, leases::closeBefore);
         loops.next().runOnContext(now -> vertx.setPeriodic(LeaseWatches.STEP_MS, timer -> leases.step()));

@@ -77,7 +77,7 @@ class PermitsTest {
         Estate estate = new Estate(ClusterConfig.found(new Topology(List.of(new Site("c", "r", 1, 1)), List.of())));
         atC.trafficOf("split")
                 .earlierSites
-                .ask(line(1, 1), "c", estate, question -> Future.succeededFuture(permits.closeBefore(question)));
+                .ask(line(1, 1), "c", estate, question -> Future.succeededFuture(permits.closeBefore(question)), 1000);
 
         assertThatThrownBy(() -> route.charge(4_000_000)).isInstanceOf(ReadRefusal.class);
     }

@@ -58,6 +58,7 @@ final class ThreeRelays implements AutoCloseable {
     private static final ClusterConfig FOUNDING =
             ClusterConfig.found(topology(10, 10, 10)).withClusterId(CLUSTER_ID);
 
+    private static final long LINE_WAIT_MS = 60_000;
     static final long FAST_KBPS = 10_000_000;
 
     final Tls tls;
@@ -144,7 +145,7 @@ final class ThreeRelays implements AutoCloseable {
                             peers,
                             security,
                             relay));
-            relays.put(site, Relay.start(file, heapBytes));
+            relays.put(site, Relay.start(file, heapBytes, LINE_WAIT_MS));
         }
     }
 
@@ -169,7 +170,7 @@ final class ThreeRelays implements AutoCloseable {
 
     void restart(String site) throws IOException {
         relays.get(site).close();
-        relays.put(site, Relay.start(root.resolve(site + ".json"), heapBytes));
+        relays.put(site, Relay.start(root.resolve(site + ".json"), heapBytes, LINE_WAIT_MS));
     }
 
     /** {@code path} follows {@code /v1/queries/}. */

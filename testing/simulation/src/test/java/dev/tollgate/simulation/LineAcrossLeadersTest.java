@@ -113,6 +113,33 @@ class LineAcrossLeadersTest {
         assertThat(admitted(three, trace, PLAIN)).containsExactly("long@a", "urgent@" + comesAt, "large@" + waitsAt);
     }
 
+    @ParameterizedTest
+    @CsvSource({"a, b, a", "b, a, b", "b, c, a", "b, c, b"})
+    void roomThatAHoldGivesUpGoesToNoCheapWaiter(String waitsAt, String comesAt, String cheapAt) {
+        Topology three = new Topology(
+                List.of(TWO_CELLS.sites().get(0), TWO_CELLS.sites().get(1), new Site("c", "third", 10, 10)),
+                List.of(new Link("a", "b", 10, 0.02, 60), new Link("a", "c", 10, 0.02, 80)));
+        List<TraceLine> trace = new ArrayList<>(
+                List.of(line(0, 30, "long@a", "x", 50, 1000, 0), line(1, 3, "large@" + waitsAt, "x", 100, 1000, 40)));
+        for (int cheap = 0; cheap < 10; cheap++) {
+            trace.add(line(18, 60, "cheap" + cheap + "@" + cheapAt, "x", 5, 100, 2.7));
+        }
+        trace.add(line(20, 3, "urgent@" + comesAt, "x", 30, 1e9, 0));
+
+        assertThat(admitted(three, trace, PLAIN)).containsExactly("long@a", "urgent@" + comesAt, "large@" + waitsAt);
+    }
+
+    @Test
+    void aBorrowersHoldOutlastsAQueryThatPassesThroughIt() {
+        List<TraceLine> trace = List.of(
+                line(0, 30, "long@a", "x", 50, 1000, 0),
+                line(1, 3, "large@b", "large", 100, 1000, 40),
+                line(20, 3, "urgent@b", "x", 30, 1e9, 0),
+                line(26, 30, "later@b", "x", 30, 1000, 0));
+
+        assertThat(admitted(trace, PLAIN)).containsExactly("long@a", "urgent@b", "large@b");
+    }
+
     @Test
     void noRoomIsHeldBesideABorrowersQueryThatEndsTooLate() {
         List<TraceLine> trace = List.of(

@@ -150,11 +150,12 @@ public final class ResourceState implements Cloneable {
         return endings;
     }
 
-    /** If it is borrowed, what would be free but for its owner's hold. */
+    /** What would be free but for its owner's hold, or for another cell's query that a hold gives way to. */
     public long yielded() {
-        return owned || ownerSilent || sought == null
+        long wanted = (owned || sought == null ? 0 : sought.amount()) + othersHold.passing();
+        return ownerSilent || wanted == 0
                 ? 0
-                : Math.max(0, Math.min(Math.min(sought.amount(), mostYielded), attainable() - need()));
+                : Math.max(0, Math.min(Math.min(wanted, mostYielded), attainable() - need()));
     }
 
     public long lastBookedAt() {

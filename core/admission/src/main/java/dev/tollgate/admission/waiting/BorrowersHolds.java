@@ -16,6 +16,7 @@ final class BorrowersHolds {
         final int cell;
         final Message.Awaited first;
         final Attempt attempt;
+        double agreedCost = Double.POSITIVE_INFINITY;
         long judgedAt = Timeline.LONG_AGO;
 
         StandIn(int cell, Message.Awaited first, long now) {
@@ -73,7 +74,7 @@ final class BorrowersHolds {
         }
         if (time.now() - standIn.judgedAt >= WaitingRules.TICK) {
             standIn.judgedAt = time.now();
-            holds.considerFor(standIn.attempt, state, wish.amount());
+            standIn.agreedCost = holds.considerFor(standIn.attempt, state, wish.amount(), standIn.agreedCost);
         }
         return holds.resize(standIn.attempt, state, wish.amount());
     }

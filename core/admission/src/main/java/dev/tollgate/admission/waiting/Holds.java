@@ -189,15 +189,20 @@ final class Holds {
                 state.line, amount, holder.query.tenant(), holder.value, holder.query.cores(), holder.expectedS, waitS);
     }
 
-    /** Makes, renews or ends the hold of one resource for another cell's query, by the rules for this cell's own. */
-    void considerFor(Attempt standIn, ResourceState state, long amount) {
+    /** Makes, renews or ends the hold of one resource for another cell's query, by the rules for this cell's own. A
+     * query that has passed the hold must not end it, so the cost counts for no more than when it was agreed to.
+     * Returns that cost, or infinity if there is no hold. */
+    double considerFor(Attempt standIn, ResourceState state, long amount, double agreedCost) {
         Hold old = byHolder.get(standIn);
         giveBack(standIn);
         askTheBorrowers(state, standIn);
         Forecast forecast = running.forecast(state, amount - unreserved(state), standIn);
-        if (isOpenTo(standIn, state) && isWorthIt(standIn, forecast)) {
+        double cost = Math.min(forecast.cost(), agreedCost);
+        if (isOpenTo(standIn, state) && isWorthIt(standIn, new Forecast(forecast.at(), cost))) {
             take(old != null ? old : new Hold(standIn), Claims.of(state.index, amount), Claims.NONE, forecast.at());
+            return cost;
         }
+        return Double.POSITIVE_INFINITY;
     }
 
     /** Returns whether there is such a hold. */

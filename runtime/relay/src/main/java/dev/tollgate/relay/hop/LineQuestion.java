@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record LineQuestion(String first, long replacements, List<String> way) {
     private static final String HEADER = "Tollgate-Line";
     private static final String ANSWER_HEADER = "Tollgate-Line-Usd";
-    private static final long TIMEOUT_MS = 5000;
+    private static final long TIMEOUT_MS = 30_000;
 
     static @Nullable LineQuestion of(HttpServerRequest request) {
         String header = request.getHeader(HEADER);
