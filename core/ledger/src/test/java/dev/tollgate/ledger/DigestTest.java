@@ -6,7 +6,12 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Query;
+import dev.tollgate.testing.KnownBug;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +43,25 @@ class DigestTest {
         assertThat(digestAfter(FeatureLevel.THREE, new Entry.Cancel("q")))
                 .isEqualTo(digestAfter(FeatureLevel.THREE, new Entry.Cancel("q")))
                 .isNotEqualTo(digestAfter(FeatureLevel.THREE, new Entry.Complete("q", null)));
+    }
+
+    @Test
+    @KnownBug("NEW2347")
+    void oneStepDoesNotReadThirtyMegabytesOfOldEvents() {
+        TwoCells cells = new TwoCells(FeatureLevel.THREE);
+        Map<String, String> labels = new HashMap<>();
+        IntStream.range(0, 60).forEach(label -> labels.put("l" + label, "x".repeat(1000)));
+        for (int number = 0; number < 499; number++) {
+            Query large = admit("q" + number, "fra", 1, 10, null, 0).query().withLabels(labels);
+            cells.apply(new Entry.Reject(large, Ledger.cancellation(large.id())));
+        }
+        cells.apply(new Entry.Amend(new Amendment(cells.estate().charter(), List.of()).raise(FeatureLevel.LATEST)));
+
+        cells.apply(new Entry.DigestOldEvents(500));
+
+        assertThat(cells.ledger.undigestedEvents())
+                .as("the events that are left for later steps")
+                .isPositive();
     }
 
     private static long digestAfter(Entry entry) {
