@@ -4,7 +4,7 @@ Status: open
 
 A developer that was a model found it while fixing [NEW2264](bug-NEW2264-own-code-changes-one-copy.md), of which it is the rest.
 
-**Cause.** Such code passes none of Spark's or Hadoop's classes. Nor is a `FileSystem` guarded that was made before the `SparkSession`, or whose class is final.
+**Cause.** Such code passes none of Spark's or Hadoop's classes. Hadoop's classes that miss their guard are [NEW2371](bug-NEW2371-unguarded-file-systems.md).
 
 **Why the extension cannot fix or refuse it.** The driver's own `Files.write`, or a Python program's `open`, makes no call that the extension sees, and can come before it is loaded.
 A `SecurityManager` would cover only Java, and cannot be installed from JDK 18 on without an option. Only the host can refuse, by a read-only mount. A scan of another copy than the driver's notices the difference, and fails.

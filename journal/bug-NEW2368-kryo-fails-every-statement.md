@@ -8,4 +8,4 @@ A tester that was a model found it on real processes. Even `SELECT 1` did.
 
 **Fix.** They go as bytes.
 
-**Test.** `testing/spark/run leases`, which now runs with Kryo.
+**Test.** `testing/spark/run kryo`.

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.execution.CommandExecutionMode;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.SparkPlan;
@@ -101,6 +102,17 @@ class BucketsTest {
         sums.queryExecution().executedPlan();
 
         assertThat(partitionsOfCheckpoint(sums)).isEqualTo(4);
+    }
+
+    @Test
+    @KnownBug("NEW2373")
+    void aSortedWriteKeepsTheBuckets() throws Exception {
+        spark.sql("CREATE TABLE sums (k BIGINT, n BIGINT) USING csv");
+        var state = spark.sessionState();
+        var insert = state.sqlParser().parsePlan("INSERT INTO sums SELECT k, sum(id) FROM own GROUP BY k SORT BY k");
+
+        assertThat(steps(state.executePlan(insert, CommandExecutionMode.SKIP()).executedPlan()))
+                .anyMatch(BucketsTest::readsBuckets);
     }
 
     private static int partitionsOfCheckpoint(Dataset<Row> rows) {

@@ -6,12 +6,14 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tollgate.spark.files.JobGate;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.testing.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.ml.Pipeline;
@@ -129,6 +131,7 @@ class ModelSaveTest {
 
             File[] kept = model.toFile().listFiles(entry -> entry.getName().startsWith("_replaced"));
             assertThat(kept).hasSize(1);
+            assertThat(ExceptionUtils.getThrowableList(refusal)).hasAtLeastOneElementOfType(PlacementException.class);
             assertThat(refusal).hasStackTraceContaining("is kept in file:" + kept[0]);
             assertThat(new File(kept[0], "metadata/part-0")).hasContent("old");
             assertThat(model.resolve("metadata/part-0")).hasContent("new");
@@ -140,6 +143,15 @@ class ModelSaveTest {
         new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
 
         assertRefusalLeaves("old", () -> spark.range(1).count());
+    }
+
+    @Test
+    @KnownBug("NEW2372")
+    void aLaterWriteOfAnyPythonWriterIsPartOfItsSave() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata("new");
+
+        assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/data"));
     }
 
     private void writeMetadata(String text) throws IOException {

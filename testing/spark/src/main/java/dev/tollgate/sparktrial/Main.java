@@ -23,6 +23,7 @@ public final class Main {
             "scheduling",
             "stages",
             "leases",
+            "kryo",
             "sessions",
             "thrift",
             "safety",
@@ -83,15 +84,18 @@ public final class Main {
             }
             case "leases" -> {
                 Trial trial = new Trial(processes, checks, 100, 0, Hub.USD_PER_GB);
-                Map<String, String> settings = new HashMap<>(FaultyFileSystem.SETTINGS);
-                // The other modes have Spark's default.
-                settings.put("spark.serializer", "org.apache.spark.serializer.KryoSerializer");
-                Analyst analyst = trial.untimed(settings);
+                Analyst analyst = trial.untimed(FaultyFileSystem.SETTINGS);
                 new Layouts(trial, analyst).run();
                 new Leases(trial, analyst).run();
                 new LostScratch(trial, analyst).run();
                 new Hub(trial, analyst).run();
                 new DrainedSite(trial, analyst).run();
+            }
+            case "kryo" -> {
+                Trial trial = new Trial(processes, checks, 100, 0, Hub.USD_PER_GB);
+                Map<String, String> settings = new HashMap<>(FaultyFileSystem.SETTINGS);
+                settings.put("spark.serializer", "org.apache.spark.serializer.KryoSerializer");
+                new Layouts(trial, trial.untimed(settings)).run();
             }
             case "sessions" -> new Sessions(new Trial(processes, checks, 100, 0)).run();
             case "thrift" -> {

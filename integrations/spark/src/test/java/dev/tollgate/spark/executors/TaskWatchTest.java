@@ -201,6 +201,8 @@ class TaskWatchTest {
                 spark, _ = server.accept()
                 if os.fork() == 0:
                     spark.sendall(struct.pack("!ii", os.getpid(), 2) + b"ok")
+                    (secret,) = struct.unpack("!i", spark.recv(4, socket.MSG_WAITALL))
+                    spark.recv(secret + 1, socket.MSG_WAITALL)  # A task comes only once the worker has a monitor.
                     script = subprocess.Popen(["sleep", "150"])
                     draft = pathlib.Path(__file__).with_name("draft")
                     draft.write_text(f"{os.getppid()} {script.pid}")

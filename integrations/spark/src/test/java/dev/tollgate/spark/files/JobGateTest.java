@@ -7,6 +7,7 @@ import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.settings.Settings;
 import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -17,6 +18,7 @@ import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.PathFilter;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapred.JobConf;
@@ -44,6 +46,7 @@ class JobGateTest {
     private static SparkSession spark;
     private static JavaSparkContext context;
     private static Path copied;
+    private static FileSystem early;
 
     private enum Reader {
         TEXT_FILE,
@@ -91,7 +94,9 @@ class JobGateTest {
     }
 
     @BeforeAll
-    static void start() {
+    static void start() throws IOException {
+        early = new RawLocalFileSystem();
+        early.initialize(URI.create("file:///"), new Configuration());
         spark = LocalSpark.start(lake.resolve("warehouse"));
         context = JavaSparkContext.fromSparkContext(spark.sparkContext());
         context.broadcast(new byte[1]);
@@ -246,6 +251,13 @@ class JobGateTest {
     @KnownBug("NEW2361")
     void javasOwnCallsDoNotChangeOneOfSeveralCopies() {
         assertThatThrownBy(() -> Files.writeString(copied.resolve("file"), "row"))
+                .hasMessageContaining("is kept at [fra, sin]");
+    }
+
+    @Test
+    @KnownBug("NEW2371")
+    void aFileSystemFromBeforeTheSessionDoesNotChangeOneOfSeveralCopies() {
+        assertThatThrownBy(() -> early.createNewFile(new org.apache.hadoop.fs.Path(copied + "/file")))
                 .hasMessageContaining("is kept at [fra, sin]");
     }
 }

@@ -1,0 +1,11 @@
+# NEW2372. A refusal halfway through your own Python `MLWriter` leaves half the new model, with the old one in a subfolder
+
+Status: open
+
+A reviewer that was a model found it in the fix of [NEW2278](bug-NEW2278-own-python-writer-loses-a-model.md), of which it is the rest. Nothing is lost.
+
+**Cause.** Nothing shows whether the save has ended, so to put the old model back could lose a finished one.
+
+**Right.** The old model is at its path. To refuse every overwrite by such a writer would also do, but would stop each program that saves a transformer of its own.
+
+**Expected failure.** `ModelSaveTest.aLaterWriteOfAnyPythonWriterIsPartOfItsSave`.
