@@ -8,7 +8,7 @@ A tester that was a model found it on real processes. It is the rest of [NEW2049
 
 **Fix.** The extension no longer needs to know. If the metadata names no class of PySpark's, a later write into the model's folder waits for room, as a later stage does.
 Any other refusal on that thread, of a write or of a query, copies the old model to `_replaced-UUID` in the model's folder, and the error names it. If nothing of the new model exists yet, the old one goes back in its place.
-That lasts until the thread's next save, or its next successful write elsewhere. That the folder has changed is [NEW2372](bug-NEW2372-refusal-leaves-half-a-model.md).
+That lasts until the thread's next save, or its next successful write elsewhere. The refusals that it misses are [NEW2374](bug-NEW2374-refusal-in-a-python-writer-loses-a-model.md). That the folder has changed is [NEW2372](bug-NEW2372-refusal-leaves-half-a-model.md).
 
 **What lost.** To undo the save would lose a finished model. The first draft did that for a JVM model that was saved inside the folder, and the test caught it.
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tollgate.spark.files.JobGate;
+import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.settings.Settings;
 import dev.tollgate.testing.KnownBug;
 import java.io.File;
@@ -152,6 +153,23 @@ class ModelSaveTest {
         writeMetadata("new");
 
         assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/data"));
+    }
+
+    @Test
+    void aPythonWriterMayBeginWithAWriteElsewhere() {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        ModelSave.undoneOnRefusal(new org.apache.hadoop.fs.Path(model + ".tmp"), () -> true);
+
+        assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/data"));
+    }
+
+    @Test
+    @KnownBug("NEW2374")
+    void aRefusedQueryOfAPipelinesOwnStageLosesNoModel() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata(PIPELINE);
+
+        assertRefusalLeaves("old", () -> spark.range(1).count());
     }
 
     private void writeMetadata(String text) throws IOException {

@@ -110,8 +110,9 @@ public final class ModelSave {
                 ? Role.PART
                 : save.mayHavePart(folder) ? Role.LIKELY_PART : Role.OTHER;
         T result = save.run(role, write);
-        save.hasWritten = true;
-        if (role == Role.OTHER) {
+        save.hasWritten |= role != Role.OTHER;
+        // A Python writer that has made nothing of its model yet is not done.
+        if (role == Role.OTHER && (save.hasWritten || !save.fromPython || save.exists(save.model))) {
             forget();
         }
         return result;
