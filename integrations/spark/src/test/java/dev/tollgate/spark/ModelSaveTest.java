@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tollgate.spark.files.JobGate;
+import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.testing.KnownBug;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.ml.Pipeline;
@@ -129,6 +132,7 @@ class ModelSaveTest {
 
             File[] kept = model.toFile().listFiles(entry -> entry.getName().startsWith("_replaced"));
             assertThat(kept).hasSize(1);
+            assertThat(ExceptionUtils.getThrowableList(refusal)).hasAtLeastOneElementOfType(PlacementException.class);
             assertThat(refusal).hasStackTraceContaining("is kept in file:" + kept[0]);
             assertThat(new File(kept[0], "metadata/part-0")).hasContent("old");
             assertThat(model.resolve("metadata/part-0")).hasContent("new");
@@ -138,6 +142,32 @@ class ModelSaveTest {
     @Test
     void aQueryBeforeAPythonWritersFirstWriteIsPartOfItsSave() {
         new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+
+        assertRefusalLeaves("old", () -> spark.range(1).count());
+    }
+
+    @Test
+    @KnownBug("NEW2372")
+    void aLaterWriteOfAnyPythonWriterIsPartOfItsSave() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata("new");
+
+        assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/data"));
+    }
+
+    @Test
+    void aPythonWriterMayBeginWithAWriteElsewhere() {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        ModelSave.undoneOnRefusal(new org.apache.hadoop.fs.Path(model + ".tmp"), () -> true);
+
+        assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/data"));
+    }
+
+    @Test
+    @KnownBug("NEW2374")
+    void aRefusedQueryOfAPipelinesOwnStageLosesNoModel() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata(PIPELINE);
 
         assertRefusalLeaves("old", () -> spark.range(1).count());
     }
