@@ -10,8 +10,8 @@ An open table has a row filter or a mask that reads a restricted one. The router
 
 **First fix, in part.** `Denials` learns the restricted table from Trino's event, so the next try goes to an allowed cluster. The first was still denied.
 
-**Fix.** The router sends each table's probe as the analyst, with the credentials that it has since [KN46](bug-KN46-unstarted-statement-billed.md), so Trino applies her filters and masks.
-A statement on a system table or an older version is also analyzed whole, by `DESCRIBE OUTPUT`.
+**Fix.** The router sends one probe of the statement's tables as the analyst, with the credentials that it has since [KN46](bug-KN46-unstarted-statement-billed.md), so Trino applies her filters and masks.
+A statement on a system table or an older version is analyzed whole, by `DESCRIBE OUTPUT`.
 
 **Test.** `RoutingByAllowedSitesTest.aStatementWhoseRowFilterReadsARestrictedTableGoesToAnAllowedClusterAtOnce` and `aDenialThatOnlyTheWholeStatementShowsIsAvoided`. On real servers, the rows of `filtered` and `masked` in
 `TrinoResidencyTrial.ordinaryStatementsAreRoutedToAClusterThatRunsThem`. The bug's script passed too, and so did its case with HTTPS and passwords.

@@ -60,13 +60,6 @@ final class AnalystProbes {
                         fault instanceof CannotTell ? Future.succeededFuture(false) : Future.failedFuture(fault));
     }
 
-    /** Fails unless the read finished, or Tollgate's rules denied it. */
-    Future<Boolean> deniesReading(String name, Analyst analyst) {
-        return run(Probes.readOf(name), analyst, Map.of())
-                .expecting(end -> end.error().isEmpty() || end.deniedByRules())
-                .map(Probes.Outcome::deniedByRules);
-    }
-
     /** Unlike EXPLAIN, this needs no values for parameters. */
     Future<Boolean> deniesRunning(Statement statement, Analyst analyst) {
         Map<String, String> session = Map.of(

@@ -2,6 +2,7 @@ package dev.tollgate.trino;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tollgate.formats.DraftFile;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.trino.plugin.Rules;
@@ -10,7 +11,6 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 
 /** Writes what each coordinator needs to enforce {@code allowed_sites}, laid out as in Trino's own folder. */
 public final class ClusterRules {
@@ -42,8 +42,10 @@ public final class ClusterRules {
     /** A running coordinator may be reading the file. */
     private static void replace(Path file, byte[] content) throws IOException {
         Files.createDirectories(file.resolveSibling(""));
-        Path draft = Files.write(file.resolveSibling(file.getFileName() + ".partial"), content);
-        Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+        try (DraftFile draft = new DraftFile(file)) {
+            draft.out().write(content);
+            draft.publish();
+        }
     }
 
     private static Path pluginJar() {

@@ -64,8 +64,8 @@ interface Coordinator {
     /** Whether it refuses the analyst's credentials, or the name that they come with. False if they cannot be tried. */
     CompletableFuture<Boolean> refuses(Analyst analyst);
 
-    /** Whether Tollgate's rules there deny that table or view, or any that it or the analyst's filters and masks on it read. */
-    CompletableFuture<Boolean> deniesReading(String name, Analyst analyst);
+    /** Whether Tollgate's rules there deny that table or view, or any table behind it. */
+    CompletableFuture<Boolean> deniesReading(String name);
 
     /** Whether those rules keep a table that the whole statement would read to other sites. It is only analyzed. */
     CompletableFuture<Boolean> deniesRunning(Statement statement, Analyst analyst);

@@ -3,7 +3,7 @@ package dev.tollgate.trino;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,20 +29,23 @@ final class Deadlines {
         <T> CompletableFuture<T> bound(CompletableFuture<T> call, double waitS) {
             long startNanos = nanos.getAsLong();
             CompletableFuture<T> bounded = call.copy();
-            dueNanos.put(bounded, startNanos + leftNanos.get() + (long) (waitS * 1e9));
+            Open open = new Open(bounded, startNanos + leftNanos.get() + (long) (waitS * 1e9));
+            calls.add(open);
             return bounded.whenComplete((answer, fault) -> {
-                dueNanos.remove(bounded);
+                calls.remove(open);
                 leftNanos.addAndGet(startNanos - nanos.getAsLong());
             });
         }
     }
+
+    private record Open(CompletableFuture<?> answer, long dueNanos) {}
 
     /** However little patience a client has, it waits for its first try. */
     private static final Duration ONE_TRY = Duration.ofSeconds(5);
 
     private final Duration patience;
     private final LongSupplier nanos;
-    private final Map<CompletableFuture<?>, Long> dueNanos = new ConcurrentHashMap<>();
+    private final Set<Open> calls = ConcurrentHashMap.newKeySet();
 
     Deadlines(Duration patience, LongSupplier nanos) {
         this.patience = Collections.max(List.of(patience, ONE_TRY));
@@ -56,9 +59,9 @@ final class Deadlines {
     /** Call it several times a second. */
     void enforce() {
         long nowNanos = nanos.getAsLong();
-        dueNanos.forEach((call, due) -> {
-            if (nowNanos - due >= 0) {
-                call.completeExceptionally(new Missed());
+        calls.forEach(call -> {
+            if (nowNanos - call.dueNanos >= 0) {
+                call.answer.completeExceptionally(new Missed());
             }
         });
     }

@@ -32,10 +32,13 @@ record Fitness(Residency residency, Function<String, SiteWatch> watches) {
             if (statement.seesThroughViews()
                     && !manned.isEmpty()
                     && !residency.everythingAt().contains(site)) {
-                names.tables()
-                        .forEach(name -> checks.add(avoidDenial(watch.coordinator.deniesReading(name, analyst), name)));
-                if (statement.readsMoreThanTodaysTables()) {
-                    checks.add(avoidDenial(watch.coordinator.deniesRunning(statement, analyst), "the statement"));
+                names.tables().forEach(name -> checks.add(avoidDenial(watch.coordinator.deniesReading(name), name)));
+                // Only one is sent as the analyst, since it takes a place in her queue, as the statement itself would.
+                if (statement.readsMoreThanTodaysTables() || !names.tables().isEmpty()) {
+                    Statement probe = statement.readsMoreThanTodaysTables()
+                            ? statement
+                            : statement.withSql(Probes.readOf(names.tables()));
+                    checks.add(avoidDenial(watch.coordinator.deniesRunning(probe, analyst), "the statement"));
                 }
             }
             return CompletableFuture.allOf(checks.toArray(CompletableFuture<?>[]::new));

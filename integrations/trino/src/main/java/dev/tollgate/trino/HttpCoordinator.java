@@ -116,8 +116,8 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Boolean> deniesReading(String name, Analyst analyst) {
-        return standard(analysts.deniesReading(name, analyst).recover(noAnswer -> probes.deniesReading(name)));
+    public CompletableFuture<Boolean> deniesReading(String name) {
+        return standard(probes.deniesReading(name));
     }
 
     @Override

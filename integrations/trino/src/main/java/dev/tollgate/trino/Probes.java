@@ -12,6 +12,7 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,15 +82,18 @@ final class Probes {
     }
 
     Future<Boolean> deniesReading(String name) {
-        return run(readOf(name), Map.of(Router.SESSION, SessionProperties.NO_PUSHDOWNS), PATIENCE)
+        return run(readOf(List.of(name)), Map.of(Router.SESSION, SessionProperties.NO_PUSHDOWNS), PATIENCE)
                 .map(Outcome::deniedByRules);
     }
 
-    static String readOf(String name) {
-        String quoted = Stream.of(name.split("\\.", 3))
+    static String readOf(Collection<String> tables) {
+        return tables.stream().map(Probes::quoted).collect(Collectors.joining(", ", "SELECT 1 FROM ", " LIMIT 0"));
+    }
+
+    private static String quoted(String name) {
+        return Stream.of(name.split("\\.", 3))
                 .map(part -> '"' + part.replace("\"", "\"\"") + '"')
                 .collect(Collectors.joining("."));
-        return "SELECT 1 FROM " + quoted + " LIMIT 0";
     }
 
     /** The third column is the default, which no session property manager has changed for the router's user. */
@@ -142,8 +146,9 @@ final class Probes {
         String next = URI.create(page.get("nextUri").asText()).getRawPath().replaceFirst("^/+", "/");
         if (System.nanoTime() - startNanos
                 > patience.apply(page.at("/stats/state").asText()).toNanos()) {
-            http.send(HttpMethod.DELETE, next, "", Map.of());
-            return Future.failedFuture(new RoutingRefusal("it is too slow to answer the router's own query"));
+            return http.send(HttpMethod.DELETE, next, "", Map.of())
+                    .transform(left ->
+                            Future.failedFuture(new RoutingRefusal("it is too slow to answer the router's own query")));
         }
         return http.get(next).compose(later -> follow(later, startNanos, patience, rows));
     }

@@ -68,6 +68,7 @@ final class Bench {
         /** Each check of credentials waits for one. */
         Supplier<CompletableFuture<Boolean>> directory = () -> CompletableFuture.completedFuture(true);
 
+        int probesAsAnalysts;
         Node node;
 
         /** What it says when it is asked for its rules. */
@@ -148,14 +149,15 @@ final class Bench {
         }
 
         @Override
-        public CompletableFuture<Boolean> deniesReading(String name, Analyst analyst) {
-            return answer.thenApply(go -> deniedViews.contains(name)
-                    || filteredUsers.contains(analyst.headers().get(Router.USER)));
+        public CompletableFuture<Boolean> deniesReading(String name) {
+            return answer.thenApply(go -> deniedViews.contains(name));
         }
 
         @Override
         public CompletableFuture<Boolean> deniesRunning(Statement statement, Analyst analyst) {
-            return deniesReading(statement.sql(), analyst);
+            probesAsAnalysts++;
+            return answer.thenApply(go -> deniedViews.contains(statement.sql())
+                    || filteredUsers.contains(analyst.headers().get(Router.USER)));
         }
 
         @Override

@@ -70,14 +70,11 @@ class HttpCoordinatorTest {
                 "Table does not exist, false"
             })
     void onlyADenialByTollgatesRulesKeepsAStatementFromACluster(String error, boolean denied) throws IOException {
-        assertThat(failingWith(error)
-                        .deniesReading("c.s.t\"; --", ann("Basic right"))
-                        .join())
-                .isEqualTo(denied);
+        assertThat(failingWith(error).deniesReading("c.s.t\"; --").join()).isEqualTo(denied);
         String probe =
                 " enable_dynamic_filtering=false,predicate_pushdown_use_table_properties=false,optimize_metadata_queries=false"
                         + " SELECT 1 FROM \"c\".\"s\".\"t\"\"; --\" LIMIT 0";
-        assertThat(posted).isEqualTo(denied ? List.of("ann" + probe) : List.of("ann" + probe, "t" + probe));
+        assertThat(posted).containsExactly("t" + probe);
     }
 
     @ParameterizedTest
@@ -122,7 +119,9 @@ class HttpCoordinatorTest {
                 new AnalystProbes(URI.create("http://fra"), new CoordinatorHttp(vertx, local, null), () -> null);
 
         assertThat(asIfRemote.refuses(ann("Basic wrong")).await()).isFalse();
-        assertThat(asIfRemote.deniesReading("c.s.t", ann("Basic wrong")).await())
+        assertThat(asIfRemote
+                        .deniesRunning(Statement.of(Bench.request("Query", ""), List.of(), null), ann("Basic wrong"))
+                        .await())
                 .isFalse();
         assertThat(posted).containsExactly("ann null");
     }

@@ -203,6 +203,13 @@ class RoutingByAllowedSitesTest {
         assertThat(bench.route(request("Query", sql, table)).routingGroup()).endsWith("iad");
     }
 
+    @Test
+    void aStatementOfManyTablesTakesOnePlaceInItsAnalystsQueue() {
+        bench.route(request("Query", "", "hive.sales.orders", "hive.scratch.a", "hive.scratch.b"));
+
+        assertThat(bench.fra.probesAsAnalysts).isOne();
+    }
+
     private static String encoded(String sql) {
         return URLEncoder.encode(sql, StandardCharsets.UTF_8);
     }

@@ -1,12 +1,12 @@
 package dev.tollgate.cli;
 
-import dev.tollgate.model.Query;
 import dev.tollgate.analysis.advice.Copying;
 import dev.tollgate.analysis.querylog.CatalogFile;
 import dev.tollgate.analysis.querylog.Spelling;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.TraceReader;
 import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.testbed.execution.Driver;
 import dev.tollgate.testbed.execution.FreeForAll;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.jar.JarFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,6 +24,19 @@ class TrinoRulesIT {
                 folder.resolve("out/fra/plugin/tollgate/tollgate.jar").toFile())) {
             assertThat(plugin.getEntry("META-INF/services/io.trino.spi.Plugin")).isNotNull();
         }
+    }
+
+    @Test
+    void rulesThatAreWrittenAgainKeepTheirMode(@TempDir Path folder) throws Exception {
+        Path rules = Files.createDirectories(folder.resolve("out/fra/etc")).resolve("tollgate.rules");
+        var mode = PosixFilePermissions.fromString("rw-r-----");
+        Files.setPosixFilePermissions(Files.createFile(rules), mode);
+
+        Launch.tollgate(folder, "trino-rules", "--config", CONFIG, "--out", "out")
+                .expect(0);
+
+        assertThat(rules).isNotEmptyFile();
+        assertThat(Files.getPosixFilePermissions(rules)).isEqualTo(mode);
     }
 
     @Test
