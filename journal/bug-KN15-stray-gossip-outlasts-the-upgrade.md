@@ -1,6 +1,6 @@
 # KN15. A stop by 0.3.0's stray gossip can outlast the upgrade
 
-Status: open
+Status: impossible
 
 A sound cell that stray gossip stopped under 0.3.0 stays stopped, and must be fenced, if another cell was fenced since, or if it took a checkpoint while stopped and has had eight elections.
 The loans' counters that such gossip raised are [mended](bug-NEW2341-made-up-return-outlasts-the-upgrade.md).
@@ -17,3 +17,5 @@ Every surviving log and message is the same in both. Serving in the second would
 Only an operator's word could lift such a stop.
 
 **Expected failure.** `StoppedCellTest.aSoundCellServesAgainThoughAnotherWasFencedAfterItsStop`, in the simulation.
+
+Another model has checked this argument, and accepted it.

@@ -1,6 +1,6 @@
 # NEW2327. Upgrading the Trino router during an outage kills a query that is older than its lease
 
-Status: open
+Status: impossible
 
 It is the rest of [KN30](bug-KN30-router-restart-kills-old-queries.md), found by a model's reading of that fix. It was shown against a fake Trino only.
 
