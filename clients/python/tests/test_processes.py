@@ -11,7 +11,7 @@ import sys
 import threading
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
@@ -20,7 +20,7 @@ import pytest
 from conftest import LONGEST_WAIT_S, until
 from virtual import held, usual
 
-from tollgate import Client, LeaseLost, Query, Reservation, Unavailable, _exits
+from tollgate import Client, LeaseLost, Query, Reservation, Unavailable, _cover, _exits
 
 QUERY: Query = {"id": "q", "duration_s": 60, "lease_s": 600, "inputs": []}
 FORK = multiprocessing.get_context("fork")
@@ -33,6 +33,8 @@ class Node(ThreadingHTTPServer):
         self.asked: list[tuple[str, str, int, str | None]] = []
         self.wrong_answers = 0
         self.remaining_s = 600.0
+        # The operation by which somebody else has ended a query, by its ID.
+        self.ended_by: dict[str, str] = {}
         self.url = f"http://127.0.0.1:{self.server_port}"
 
     def handle_error(self, *_: Any) -> None:
@@ -50,6 +52,7 @@ class Handler(BaseHTTPRequestHandler):
         self.server.asked.append((op, key, self.client_address[1], self.headers["Authorization"]))
         self.server.wrong_answers -= 1
         key = "other" if self.server.wrong_answers >= 0 else key
+        op = self.server.ended_by.get(key, op)
         _, body = usual(op, key) if op in ("complete", "cancel") else held(key, self.server.remaining_s)
         text = json.dumps(body).encode()
         self.send_response(200)
@@ -217,6 +220,41 @@ def test_a_call_that_keeps_the_interpreters_lock_keeps_its_lease(node: Node) -> 
     assert {(op, token) for op, *_, token in node.asked} == {
         (op, "Bearer s3cret") for op in ("PUT", "renew", "complete")
     }
+
+
+@pytest.mark.parametrize(("op", "state"), [("cancel", "cancelled"), ("complete", "completed")])
+def test_a_holder_hears_of_an_end_that_only_its_stand_in_saw(
+    node: Node, monkeypatch: pytest.MonkeyPatch, op: str, state: str
+) -> None:
+    monkeypatch.setattr(Reservation, "_renew", lambda _: None)
+    with suppress(LeaseLost), Client(node.url, patience_s=LONGEST_WAIT_S).reserve(QUERY) as reservation:
+        node.ended_by["q"] = op
+        make_late(reservation)
+        until(lambda: not reservation.may_run)
+    with pytest.raises(LeaseLost, match=state):
+        reservation.check()
+
+
+def test_a_stand_in_does_not_take_a_replacement_for_an_end(node: Node, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(Reservation, "_renew", lambda _: None)
+    with Client(node.url, patience_s=LONGEST_WAIT_S).reserve(QUERY) as reservation:
+        admit = reservation._holders.admit
+
+        def admit_slowly(*arguments: Any) -> Any:
+            node.ended_by["q"] = "complete"
+            make_late(reservation)
+            until(lambda: sum(op == "renew" for op, *_ in node.asked) > 1)
+            return admit(*arguments)
+
+        monkeypatch.setattr(reservation._holders, "admit", admit_slowly)
+        reservation.replace({**QUERY, "id": "next"})
+        reservation.check()
+
+
+def make_late(reservation: Reservation) -> None:
+    """Has the stand-in renew now, and not only after half of the lease."""
+    assert reservation._promise._cover
+    reservation._promise._cover.times[_cover.HOLDER_LATE_AT] = 0
 
 
 def test_a_forked_child_sees_the_stand_ins_renewals_of_a_replacement(

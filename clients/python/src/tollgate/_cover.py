@@ -20,7 +20,10 @@ LOG = logging.getLogger(__package__)
 PATIENCE_S = 10
 # Each is one aligned word with one writer, so that no reader sees half of a write.
 HOLDERS_UNTIL, HOLDER_LATE_AT, HOLDERS_TURN, STAND_INS_UNTIL, STAND_INS_TURN = range(5)
-TIMES_BYTES = 40
+HOLDER_REPLACES, LOST_AT, LOST_STATE, LOST_TURN = range(5, 9)
+TIMES_BYTES = 72
+# A lease that is lost while it is held has been resumed by another.
+STATES = ("held", "completed", "cancelled", "expired")
 # Room for a longer ID and name. It takes no memory until it is written.
 SPARE_BYTES = 1 << 16
 # It forks, so that a program which waits for all its children does not wait for it.
@@ -38,7 +41,7 @@ _channel: socket.socket | None = None
 
 
 class Cover:
-    """The memory that a holder, its forked children and its stand-in share: five words, and then the order as JSON.
+    """The memory that a holder, its forked children and its stand-in share: nine words, and then the order as JSON.
 
     A replacement begins a new turn in the same memory, since a child that was forked earlier would see no other.
     """
@@ -61,6 +64,16 @@ class Cover:
         self.times[STAND_INS_UNTIL] = max(self._stand_ins_until(turn), until)
         self.times[STAND_INS_TURN] = turn
 
+    def stand_in_lost(self, state: str | None, turn: float) -> None:
+        self.times[LOST_AT] = _clock.now()
+        self.times[LOST_STATE] = STATES.index(state if state in STATES else "expired")
+        self.times[LOST_TURN] = turn
+
+    @property
+    def lost_state(self) -> str | None:
+        """The lease's state, if the stand-in has heard that it is no longer the holder's."""
+        return STATES[int(self.times[LOST_STATE])] if self.times[LOST_TURN] == self.times[HOLDERS_TURN] else None
+
     def _stand_ins_until(self, turn: float) -> float:
         return self.times[STAND_INS_UNTIL] if self.times[STAND_INS_TURN] == turn else 0
 
@@ -68,6 +81,8 @@ class Cover:
     def until(self) -> float:
         """0 once the holder has let go."""
         holders = self.times[HOLDERS_UNTIL]
+        if self.lost_state:
+            return min(holders, self.times[LOST_AT])
         return holders and max(holders, self._stand_ins_until(self.times[HOLDERS_TURN]))
 
     def holder_has(self, until: float) -> None:

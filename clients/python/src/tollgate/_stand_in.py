@@ -13,7 +13,7 @@ from pathlib import Path
 
 from . import _clock
 from ._calls import Calls
-from ._cover import HOLDER_LATE_AT, HOLDERS_TURN, Cover
+from ._cover import HOLDER_LATE_AT, HOLDER_REPLACES, HOLDERS_TURN, Cover
 from ._credentials import Credentials
 from ._holders import LEAST_GAP_S
 from ._nodes import Nodes
@@ -56,6 +56,9 @@ def _renew(cover: Cover, turn: float) -> float:
     deadline = min(cover.until, _clock.now() + LONGEST_TRY_S)
     answer = _calls_to(json.dumps(order["nodes"])).renew(order["id"], deadline)
     if not answer.record.held or answer.record.resumed_by not in (None, order["holder"]):
+        if answer.record.lease_state == "completed" and cover.times[HOLDER_REPLACES]:
+            return _clock.now()
+        cover.stand_in_lost(answer.record.lease_state, turn)
         return math.inf
     # A lost lease stays lost.
     if _clock.now() < cover.until:

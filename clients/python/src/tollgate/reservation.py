@@ -7,12 +7,11 @@ from collections.abc import Callable
 
 from . import _clock
 from ._holders import LEAST_GAP_S, Held, Holders
-from ._promise import TOO_LATE, Promise
+from ._promise import RESUMED, Promise, why_lost
 from .errors import LeaseLost, NotAdmitted, Refused, TollgateError
 from .model import Actual, Query, Record
 
 ENDED = "The reservation's block has ended."
-RESUMED = "Another holder has resumed the query."
 CHILD_POLL_S = 0.1
 LOG = logging.getLogger(__package__)
 
@@ -71,6 +70,7 @@ class Reservation:
         self.check()
         replaced = self.id
         self._replacing = True
+        self._promise.tell_replacing(True)
         try:
             held = self._holders.admit({**query, "replaces": replaced}, self._resumed_as)
             with self._changed:
@@ -85,6 +85,7 @@ class Reservation:
         finally:
             with self._changed:
                 self._replacing = False
+                self._promise.tell_replacing(False)
                 self._renew_at = 0.0
                 self._changed.notify_all()
         # The cluster keeps the old query's room until its holder says that it has left it.
@@ -131,9 +132,9 @@ class Reservation:
     def _heed(self, ending: Record | None) -> None:
         self._released = True
         if ending and ending.lease_state != "completed":
-            self._promise.end(_ended(ending))
+            self._promise.end(why_lost(ending.lease_state))
             self.lost.set()
-            raise LeaseLost(_ended(ending))
+            raise LeaseLost(why_lost(ending.lease_state))
 
     def _release(self, query_id: str, ending: str, actual: object, deadline: float) -> Record | None:
         try:
@@ -192,7 +193,7 @@ class Reservation:
         if record.id != self.id or (self._replacing and record.lease_state == "completed"):
             return
         if not record.held:
-            self._lose(_ended(record))
+            self._lose(why_lost(record.lease_state))
         elif record.resumed_by not in (None, self._holder):
             self._lose(RESUMED)
         elif not self._over:
@@ -214,7 +215,7 @@ class Reservation:
 
     def _lose_if_late(self) -> None:
         if not self.may_run:
-            self._lose(TOO_LATE)
+            self._lose(self._promise.why_over)
 
     def _lose(self, why: str) -> None:
         if not self._over:
@@ -227,7 +228,3 @@ class Reservation:
             self._over = True
             self._promise.end(why)
             self._changed.notify_all()
-
-
-def _ended(record: Record) -> str:
-    return RESUMED if record.held else f"The lease has ended: {record.lease_state}."
