@@ -35,3 +35,5 @@ The runs differ more than the builds do. No fix was timed by itself.
 
 The later fixes, up to be1b31ac, were timed alternately with 0.4.0, by `bench peak --warm-up 10 --seconds 10` on 32 cores. They made 13,938, 17,086 and 18,986 decisions a second, against 21,240, 22,357 and 24,068.
 That is 24% less at the median. Their runs also waited 1.8 times as long for the host's processors, so a part may be noise. Which fix costs the rest is not known.
+
+341a3a53 was timed in the same way, and did not show that loss: 12,000, 19,718 and 28,079 decisions a second, against 13,887, 19,103 and 23,889. The rate of all six runs fell as the wait for the host's processors rose, so neither series can show a cost of this size.

@@ -15,6 +15,7 @@ import dev.tollgate.ports.Ports;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.Writer;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -34,7 +35,7 @@ class CellHistoriesTest {
     @Test
     void aStretchIsFoundAndDatedByTheCorrections() throws IOException {
         int port = Ports.free();
-        HttpServer node = HttpServer.create(new InetSocketAddress(Ports.HOST, port), 0);
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), port), 0);
         node.createContext("/v1/events", CellHistoriesTest::answer);
         node.start();
         List<Event> read = new ArrayList<>();
