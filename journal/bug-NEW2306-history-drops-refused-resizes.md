@@ -6,8 +6,8 @@ Found by a tester that was a model, on real processes. `what-if` then showed no 
 
 **Cause.** They were skipped, since a replay that admits one leaves the later resizes nothing to replace.
 
-**Fix.** A query's last resize is kept if it was refused. The command says how many others it leaves out.
+**Fix.** A refused resize is kept. The command says how many it leaves out because their queries began before the trace.
 
 **Test.** `HistoryImportTest.aRefusedGrowthIsRefusedAgainUnlessThereIsMoreRoom`.
 
-**What remains.** [NEW2308](bug-NEW2308-earlier-refused-resizes.md).
+**What the first fix left.** [NEW2308](bug-NEW2308-earlier-refused-resizes.md).

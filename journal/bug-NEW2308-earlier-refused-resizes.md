@@ -1,11 +1,11 @@
 # NEW2308. `history` leaves out a refused resize that another followed
 
-Status: open
+Status: fixed
 
 It is what [NEW2306](bug-NEW2306-history-drops-refused-resizes.md)'s fix leaves. The command says how many, but a replay counts fewer refusals than the cluster did.
 
 **Cause.** A line of a trace names the ID that it replaces. If a replay admits the earlier resize, that ID is gone.
 
-**Cure, not tried.** A replay's client would replace whichever ID of the line it holds.
+**Fix.** Every refused resize has a line. A replay's client, in the baselines too, replaces whichever ID of the line it holds, and waits for one resize's answer before it sends the next.
 
-**Expected failure.** `HistoryImportTest.everyRefusedResizeIsInTheTrace`.
+**Test.** `HistoryImportTest.aLineGoesOnFromWhicheverRefusedResizeAReplayAdmits`, and `BaselinesTest.aSecondResizeOfOneIdTakesThePlaceOfTheFirst`.

@@ -57,9 +57,8 @@ final class HistoryCommand extends ClientCommand {
                 draft.publish();
             }
             if (all.resizesLeftOut() > 0) {
-                messages.line(
-                        "Leaving out %,d refused resizes, which another resize followed, or whose query is not in the trace."
-                                .formatted(all.resizesLeftOut()));
+                messages.line("Leaving out %,d refused resizes of queries that are not in the trace."
+                        .formatted(all.resizesLeftOut()));
             }
             return all.queries();
         }

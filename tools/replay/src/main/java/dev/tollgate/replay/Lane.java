@@ -71,9 +71,9 @@ final class Lane implements Watcher {
         arriving++;
         scheduler.at(
                 time,
-                () -> successions.inTurn(line.query(), () -> {
+                () -> successions.inTurn(line, sent -> {
                     arriving--;
-                    submit(line, home);
+                    submit(sent, home);
                 }));
     }
 

@@ -1,36 +1,53 @@
 package dev.tollgate.replay;
 
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TraceLine;
+import dev.tollgate.replay.world.Heirs;
 import dev.tollgate.replay.world.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 
-/** A holder resizes its query some time after that has started. So if a query waits, its replacements come as much later. */
+/**
+ * A holder resizes its query some time after that has started, and asks for one size at a time. So if a query waits, its
+ * replacements come as much later.
+ */
 final class Successions {
     /** A query whose time in the trace has come, but that has no decision yet. */
-    private record Due(long at, List<Runnable> replacements) {}
+    private record Due(Query query, long at, List<Runnable> followers) {}
 
     private final Scheduler scheduler;
     private final Map<String, Due> due = new HashMap<>();
+    /** The latest of those, by the ID that it replaces. */
+    private final Map<String, Due> dueInPlaceOf = new HashMap<>();
     /** Of running queries that started late. */
     private final Map<String, Long> delays = new HashMap<>();
+
+    private final Heirs heirs = new Heirs();
 
     Successions(Scheduler scheduler) {
         this.scheduler = scheduler;
     }
 
     /** Call it at the query's time in the trace. */
-    void inTurn(Query query, Runnable submit) {
-        long at = scheduler.now();
-        String replaces = query.replaces();
-        Due earlier = replaces == null ? null : due.get(replaces);
-        due.put(query.id(), new Due(at, new ArrayList<>(0)));
+    void inTurn(TraceLine line, Consumer<TraceLine> send) {
+        Runnable submit = () -> send.accept(heirs.asSent(line));
+        Due own = new Due(line.query(), scheduler.now(), new ArrayList<>(0));
+        due.put(own.query.id(), own);
+        String replaces = own.query.replaces();
+        if (replaces == null) {
+            submit.run();
+            return;
+        }
+        Due sibling = dueInPlaceOf.put(replaces, own);
+        Due earlier = sibling != null ? sibling : due.get(replaces);
+        Long delay = delays.get(heirs.latest(replaces));
         if (earlier != null) {
-            earlier.replacements.add(() -> scheduler.after(at - earlier.at, submit));
-        } else if (replaces != null && delays.containsKey(replaces)) {
-            scheduler.after(delays.get(replaces), submit);
+            earlier.followers.add(() -> scheduler.after(own.at - earlier.at, submit));
+        } else if (delay != null) {
+            scheduler.after(delay, submit);
         } else {
             submit.run();
         }
@@ -42,14 +59,19 @@ final class Successions {
         if (own == null) {
             return;
         }
+        dueInPlaceOf.remove(own.query.replaces(), own);
         long delay = scheduler.now() - own.at;
-        if (admitted && delay > Scheduler.micros(ReplaySummary.PROMPT_S)) {
-            delays.put(id, delay);
+        if (admitted) {
+            heirs.admitted(own.query);
+            if (delay > Scheduler.micros(ReplaySummary.PROMPT_S)) {
+                delays.put(id, delay);
+            }
         }
-        own.replacements.forEach(Runnable::run);
+        own.followers.forEach(Runnable::run);
     }
 
     void released(String id) {
         delays.remove(id);
+        heirs.released(id);
     }
 }

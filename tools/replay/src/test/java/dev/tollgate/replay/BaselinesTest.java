@@ -134,6 +134,19 @@ class BaselinesTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aSecondResizeOfOneIdTakesThePlaceOfTheFirst(Baseline baseline) {
+        TraceLine first = line("first", 1, 100, null, 60, 0);
+        TraceLine second = line("second", 2, 10, null, 70, 0);
+        Watched run = replay(
+                baseline,
+                line("small", 0, 100, null, 10, 0),
+                first.withQuery(first.query().withReplaces("small")),
+                second.withQuery(second.query().withReplaces("small")));
+        assertThat(run.ends).isEqualTo(Map.of("small", 1.0, "first", 2.0, "second", 12.0));
+    }
+
     @Test
     void lossesAreRefusedRatherThanIgnored() {
         assertThatThrownBy(() -> ReplayOptions.named("fair").withLosses(List.of(Loss.parse("a@1+1", true)), false))

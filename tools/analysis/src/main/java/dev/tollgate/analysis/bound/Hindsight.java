@@ -101,9 +101,12 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
     /** A query that is replaced holds its room at least from its latest start until its replacement comes. */
     private List<TraceLine> untilReplaced(List<TraceLine> trace) {
         Map<String, Double> replacedAtS = new HashMap<>();
+        Map<String, String> latestInPlaceOf = new HashMap<>();
         for (TraceLine line : trace) {
-            if (line.query().replaces() != null) {
-                replacedAtS.merge(line.query().replaces(), line.atS(), Math::min);
+            String named = line.query().replaces();
+            if (named != null) {
+                String sibling = latestInPlaceOf.put(named, line.query().id());
+                replacedAtS.merge(sibling == null ? named : sibling, line.atS(), Math::min);
             }
         }
         return trace.stream()

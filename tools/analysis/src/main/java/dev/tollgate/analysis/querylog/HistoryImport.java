@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,22 +32,19 @@ import org.jspecify.annotations.Nullable;
  * was resized or moved has a line for each admission, since no one demand has both its bill and its cores.
  */
 public final class HistoryImport implements Closeable {
-    /** One admission of a query, and how long it held its room. */
-    private record Stage(Query query, Event.Admit admit, double heldS) {}
+    /** One admission of a query, how long it held its room, and the resizes that were refused meanwhile. */
+    private record Stage(Query query, Event.Admit admit, double heldS, List<Event.Reject> refusals) {}
 
     /** A query and its replacements. */
     private static final class Line {
         final List<Stage> stages = new ArrayList<>(1);
-
-        /** The last that was refused since the last admission. */
-        Event.@Nullable Reject refusedResize;
 
         Stage last() {
             return stages.get(stages.size() - 1);
         }
 
         void endAfter(double heldS) {
-            stages.set(stages.size() - 1, new Stage(last().query, last().admit, heldS));
+            stages.set(stages.size() - 1, new Stage(last().query, last().admit, heldS, last().refusals));
         }
     }
 
@@ -98,7 +96,7 @@ public final class HistoryImport implements Closeable {
         running.clear();
     }
 
-    /** Refused ones that another resize followed, or whose query is not in the trace. A replay could not follow those. */
+    /** Refused ones whose query is not in the trace. */
     public long resizesLeftOut() {
         return resizesLeftOut;
     }
@@ -125,8 +123,7 @@ public final class HistoryImport implements Closeable {
             line = new Line();
             query = query.replaces() == null ? query : partThatWasBilled(admit);
         }
-        keepRefusal(line, null);
-        line.stages.add(new Stage(query, admit, 0));
+        line.stages.add(new Stage(query, admit, 0, new ArrayList<>(0)));
         running.put(admit.id(), line);
     }
 
@@ -152,17 +149,12 @@ public final class HistoryImport implements Closeable {
     private void refused(Event.Reject reject, Query query) {
         Line line = query.replaces() == null ? null : running.get(query.replaces());
         if (line != null) {
-            keepRefusal(line, reject);
+            line.last().refusals.add(reject);
         } else if (query.replaces() != null) {
             resizesLeftOut++;
         } else {
-            addRefused(named(query, withoutCell(query.id()), null), reject, 0);
+            addRefused(named(query, withoutCell(query.id()), null), reject, 0, query.durationS());
         }
-    }
-
-    private void keepRefusal(Line line, Event.@Nullable Reject latest) {
-        resizesLeftOut += line.refusedResize == null ? 0 : 1;
-        line.refusedResize = latest;
     }
 
     private void addReleased() {
@@ -172,38 +164,49 @@ public final class HistoryImport implements Closeable {
         }
     }
 
-    /** Only a running query can be replaced, so each stage runs on while the next is being decided. */
+    /**
+     * Only a running query can be replaced, so each stage runs on while the next is being decided. So does a refused resize,
+     * which a replay may admit.
+     */
     private void addLine(Line line) {
-        Event.Reject refusal = line.refusedResize;
-        List<String> ids = withOneHome(Stream.concat(
-                        line.stages.stream().map(stage -> stage.admit.id()),
-                        Stream.ofNullable(refusal).map(Event.Reject::id))
-                .map(HistoryImport::withoutCell)
-                .toList());
-        int last = line.stages.size() - 1;
-        for (int index = 0; index <= last; index++) {
-            Stage stage = line.stages.get(index);
-            Query query = named(stage.query, ids.get(index), index == 0 ? null : ids.get(index - 1));
-            double runsS = index < last
-                    ? stage.heldS + ReplaySummary.PROMPT_S
-                    : Math.max(
-                            stage.heldS
-                                    - lag.secondsFor(
-                                            query, stage.admit.decision().placement()),
-                            refusal == null ? 0 : secondsBetween(stage.admit.time(), refusal.time()));
-            // Stages of one millisecond keep their order.
-            add(query, stage.admit.time().plusNanos(index), runsS, 0);
-        }
-        if (refusal != null) {
-            addRefused(named(requireNonNull(refusal.query()), ids.get(last + 1), ids.get(last)), refusal, last + 1);
+        Iterator<String> ids = withOneHome(line.stages.stream()
+                        .flatMap(stage -> Stream.concat(
+                                Stream.of(stage.admit.id()),
+                                stage.refusals.stream().map(Event.Reject::id)))
+                        .map(HistoryImport::withoutCell)
+                        .toList())
+                .iterator();
+        // Lines of one millisecond keep their order.
+        int place = 0;
+        String held = null;
+        for (Iterator<Stage> stages = line.stages.iterator(); stages.hasNext(); ) {
+            Stage stage = stages.next();
+            Query query = named(stage.query, ids.next(), held);
+            held = query.id();
+            double runsS = stages.hasNext() ? stage.heldS + ReplaySummary.PROMPT_S : lastRunsS(stage, query);
+            add(query, stage.admit.time().plusNanos(place++), runsS, 0);
+            for (Iterator<Event.Reject> refusals = stage.refusals.iterator(); refusals.hasNext(); ) {
+                Event.Reject refusal = refusals.next();
+                Query resize = named(requireNonNull(refusal.query()), ids.next(), held);
+                double restS = Math.max(0, runsS - secondsBetween(stage.admit.time(), refusal.time()));
+                addRefused(
+                        resize, refusal, place++, stages.hasNext() || refusals.hasNext() ? restS : resize.durationS());
+            }
         }
     }
 
+    private double lastRunsS(Stage stage, Query query) {
+        double ownS = stage.heldS - lag.secondsFor(query, stage.admit.decision().placement());
+        return stage.refusals.stream()
+                .mapToDouble(refusal -> secondsBetween(stage.admit.time(), refusal.time()))
+                .reduce(Math.max(0, ownS), Math::max);
+    }
+
     /** A refusal that time might have cured came at the end of the query's wait. */
-    private void addRefused(Query query, Event.Reject reject, int place) {
+    private void addRefused(Query query, Event.Reject reject, int place, double runsS) {
         double waitedS =
                 reject.decision().retryable() ? estate.rulesOf(query.tenant()).longestWaitS(query) : 0;
-        add(query, reject.time().plusNanos(place), query.durationS(), waitedS);
+        add(query, reject.time().plusNanos(place), runsS, waitedS);
     }
 
     private void add(Query query, Instant time, double runsS, double waitedS) {

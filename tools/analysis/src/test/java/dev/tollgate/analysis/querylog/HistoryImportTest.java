@@ -20,7 +20,6 @@ import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replay.ReplaySummary;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -77,12 +76,13 @@ class HistoryImportTest {
                         tuple("small", 0.0, 4.0, 1.0),
                         tuple("other", 1.0, 4.995, 3.0),
                         tuple("large", 2.0, 40.0, 50.0),
+                        tuple("huge", 5.0, 37.0, 900.0),
                         tuple("last", 40.0, 4.995, 2.0),
                         tuple("itsRest", 50.0, 49.995, 2.0),
                         tuple("refused", 60.0, 10.0, 7.0));
         assertThat(trace)
                 .extracting(line -> line.query().replaces())
-                .containsExactly(null, null, "small", "large", null, null);
+                .containsExactly(null, null, "small", "large", "large", null, null);
     }
 
     @Test
@@ -162,21 +162,32 @@ class HistoryImportTest {
                 reject(5, query("second", "t", 2).withReplaces("small")),
                 release(6, "small"));
 
-        assertThat(trace).extracting(line -> line.query().id()).containsExactly("small", "second");
+        assertThat(trace).extracting(line -> line.query().id()).containsExactly("small", "first", "second");
         assertThat(replay(estate(20), trace).admitted()).isEqualTo(1);
-        assertThat(replay(parse("sites: [{name: a, region: r, servers: 2, cores_per_server: 1}]\nlinks: []"), trace)
-                        .admitted())
-                .isEqualTo(2);
+        assertThat(replay(withCores(2), trace).admitted()).isEqualTo(2);
+        assertThat(replay(withCores(3), trace).admitted()).isEqualTo(3);
     }
 
     @Test
-    @KnownBug("NEW2308")
-    void everyRefusedResizeIsInTheTrace() throws IOException {
-        assertThat(trace(
-                        admit(0, query("small", "t", 1)),
-                        reject(3, query("first", "t", 3).withReplaces("small")),
-                        reject(5, query("second", "t", 2).withReplaces("small"))))
-                .hasSize(3);
+    void aLineGoesOnFromWhicheverRefusedResizeAReplayAdmits() throws IOException {
+        List<TraceLine> trace = trace(
+                admit(0, query("small", "t", 1)),
+                reject(3, query("first", "t", 2).withReplaces("small")),
+                reject(3, query("second", "t", 4).withReplaces("small")),
+                reject(30, query("third", "t", 3).withReplaces("small")),
+                release(60, "small"),
+                admit(60, query("moved", "t", 1).withReplaces("small")),
+                release(62, "moved"),
+                admit(62, query("last", "t", 1).withReplaces("moved")),
+                release(64, "last"));
+
+        assertThat(IntStream.rangeClosed(1, 4).mapToObj(cores -> replay(withCores(cores), trace)))
+                .extracting(summary -> (int) summary.admitted())
+                .containsExactly(3, 4, 5, 6);
+    }
+
+    private static Estate withCores(int cores) {
+        return parse("sites: [{name: a, region: r, servers: " + cores + ", cores_per_server: 1}]\nlinks: []");
     }
 
     @Test
