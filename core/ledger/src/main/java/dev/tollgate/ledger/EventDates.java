@@ -4,6 +4,7 @@ import dev.tollgate.model.DateCorrection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Corrects the dates of events that were logged while the cell could not know the date. That is so from its founding until
@@ -38,13 +39,23 @@ public record EventDates(List<Span> spans, List<DateCorrection> corrections) {
         return new EventDates(with(kept, new Span(seq, leadMs, 0)), corrections);
     }
 
-    /** After that event, the log's date has moved by that much. */
-    EventDates moved(long seq, long stepMs, boolean everProven) {
+    /**
+     * After that event, the log's date has moved by that much. A step as wide as the doubt has gone from one site's date to
+     * another's, and so is no pause.
+     */
+    EventDates movedWithin(long seq, long stepMs, @Nullable ProvenDate proven) {
+        boolean crossesTheDoubt = proven == null
+                || (proven.bounds().hasLatest()
+                        && isSmall(proven.bounds().latestMs() - proven.bounds().earliestMs() - stepMs));
+        return moved(seq, stepMs, !crossesTheDoubt);
+    }
+
+    EventDates moved(long seq, long stepMs, boolean mayBeAPause) {
         if (spans.isEmpty() || isSmall(stepMs)) {
             return this;
         }
         long leadMs = spans.get(spans.size() - 1).leadMs;
-        if (stepMs < 0 || (!everProven && isSmall(leadMs))) {
+        if (stepMs < 0 || (!mayBeAPause && isSmall(leadMs))) {
             // No outage explains it, so the founder's date was wrong.
             return new EventDates(spans, plus(List.of(new DateCorrection(spans.get(0).afterSeq, seq, stepMs))));
         }

@@ -25,6 +25,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.ToDoubleFunction;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class MeterTest {
     private static final List<Event> HISTORY = List.of(
@@ -154,6 +156,38 @@ class MeterTest {
                 .isCloseTo(1000, within(1e-6));
         assertThat(meter.accounts().get(new Account.Key(Grouping.LINK, null, "b>c")).gb)
                 .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {0, 0.01})
+    void aGrowthCountsOnItsOwnLink(double usdPerGb) {
+        Topology star = new Topology(
+                List.of(new Site("a", "r", 1, 8), new Site("b", "r", 1, 8), new Site("c", "r", 1, 8)),
+                List.of(new Link("a", "c", 10, usdPerGb, 5), new Link("b", "c", 10, usdPerGb, 5)));
+        List<Placement.Part> parts = List.of(
+                new Placement.Part(0, 1, "c", List.of("a", "c"), List.of("c")),
+                new Placement.Part(1, 1, "c", List.of("b", "c"), List.of("c")));
+        var reserved = new Placement.Reserved(Map.of("c", 2000L), Map.of("a>c", 1L, "b>c", 1L));
+        Input fromB = Input.of(List.of("b"), 1000, 1);
+        Query small = Query.of("small", 60, List.of(Input.of(List.of("a"), 100, 1), fromB));
+        Query large = Query.of("large", 60, List.of(Input.of(List.of("a"), 1000, 1), fromB))
+                .withReplaces("small");
+        var first = new Event.Admit(
+                2,
+                hour(1),
+                "small",
+                small,
+                new Decision.Admission("small", new Placement(parts, reserved, 1100 * usdPerGb), 0, 1));
+        var grown = new Decision.Admission("large", new Placement(parts, reserved, 2000 * usdPerGb), 0, 1);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> first);
+        meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(star)));
+        meter.add(first);
+        meter.add(new Event.Admit(3, hour(1), "large", large, grown, 1100 * usdPerGb, null, null));
+
+        for (String link : List.of("a>c", "b>c")) {
+            assertThat(meter.accounts().get(new Account.Key(Grouping.LINK, null, link)).gb)
+                    .isCloseTo(1000, within(1e-6));
+        }
     }
 
     @Test
