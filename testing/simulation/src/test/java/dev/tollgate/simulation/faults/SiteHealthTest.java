@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
+import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,16 @@ class SiteHealthTest {
         assertThat(regions.renew(id).lease().down()).isEmpty();
         regions.stage.world.setSiteDown(regions.estate().siteIndex("eu3"), true);
         regions.stage.runFor(5);
+        assertThat(regions.renew(id).lease().down()).containsExactly("eu3");
+    }
+
+    @Test
+    @KnownBug("NEW2482")
+    void aNewLeaderStillSaysThatItIsDown() {
+        String id = regions.admit(regions.pinned(NA, "eu3", 1).withLeaseS(60));
+        regions.stage.world.setSiteDown(regions.estate().siteIndex("eu3"), true);
+        regions.stage.runFor(5);
+        regions.stage.world.group(NA).elect(1, 0);
         assertThat(regions.renew(id).lease().down()).containsExactly("eu3");
     }
 
