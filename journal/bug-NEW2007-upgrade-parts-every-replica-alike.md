@@ -15,6 +15,6 @@ If one takes a record that the replica refuses, the replica applies the log agai
 
 **Cost.** Up to 15 more ledgers, of 10,000 leases in all or one whole copy, and no checkpoint meanwhile. It takes a replacement whose old query is not yet completed, both on a borrowed quota's share.
 
-**Test.** `OldCheckpointReadingTest`, on a real log. What is left is [NEW2200](bug-NEW2200-lapsed-lease-comes-back.md).
+**Test.** `OldCheckpointReadingTest`, on a real log. For more lines than those ledgers cover, and for what is left, see [NEW2200](bug-NEW2200-lapsed-lease-comes-back.md).
 
 **Run again.** The first case holds on real processes.

@@ -2,19 +2,32 @@
 
 Status: open
 
-Found by a model, as what the fix of [NEW2007](bug-NEW2007-upgrade-parts-every-replica-alike.md) leaves.
+Found by a model, as what the fix of [NEW2007](bug-NEW2007-upgrade-parts-every-replica-alike.md) leaves. In that bug's state, a lease ends with a lapsed loan, and no later record needs its room. After the upgrade it is `held` again, until its lease runs out.
+An admission was also lost if more than four lines were in doubt in one checkpoint, or fewer beside over 600 leases, and only some of them were stale.
 
-In that bug's state, a lease ends with a lapsed loan, and no later record needs its room. After the upgrade it is `held` again, until its lease runs out. No admission is lost, and nothing is overbooked.
-An admission can still be lost if more than four lines were in doubt in one checkpoint, or fewer beside over 600 leases, and only some of them were stale. The same goes for a replica that had to settle on a reading early, unless another that took the admission later overrules it.
+**Cause.** The checkpoint and the log are the same bytes, whether the old leader ended that lease or kept it. The loss came from trying only 15 readings, and going on when none of them fitted.
 
-**Cause.** The checkpoint and the log are the same bytes, whether the old leader ended that lease or kept it. Even a renewal is logged either way. To end it would stop a holder that was promised its room.
+**Fix, for the loss.** The readings can differ in an admission only after a lease has come on to a share that one of them has no room on, and a loan has then lapsed. From then on, a refused admission starts a search.
+The replica applies the log again beside further readings, in up to 32 rounds that each fit in memory. That covers every reading of eight lines, or of five in a large ledger. Beyond that it is a sample of up to 255, spread over how many lines are stale.
+If none takes the admission and some were not tried, the replica [stops](../docs/upgrades.md#an-admission-in-doubt) before it answers or takes a checkpoint. So does one that had to take a checkpoint early.
 
-**Tried,** by reading and argument. No code was changed.
+**Cost.** A search holds up that replica for as long as 32 restarts at most. An admission that the old leader also refused, in a race with the lapse, can stop a replica needlessly, and then every upgraded replica of the cell. No format changes.
 
-- *Another witness.* The old process's working copy of its history had the release. But 0.4.0 writes that with no log, and does not flush it at a stop. A running replica of 0.4.0 could be asked, but none is left in an upgrade with every node stopped.
+**What is left.**
+
+- Where several readings take the whole log, the replica picks one. A lapsed lease can be held again. If a later admission showed that some lease had ended, a kept one can be ended too.
+- A replica forgets the doubt if it takes a checkpoint early and then restarts, all under a leader of 0.4.0. That takes 2 million records or damage on its disk. A later lapse can then still cost it an admission, unless another replica overrules it.
+- A reading is dropped when it refuses a record that the replica takes. If the old leader refused that record too, in a race, the right reading is gone, and a later admission can be lost. This and the last were found by reading, and not shown.
+
+**Tried,** by reading and argument.
+
+- *Searching every reading.* The lines act through sums of their sizes, so that is a subset-sum problem.
+- *Another witness.* The old process's working copy of its history had the release. But 0.4.0 writes that with no log, and does not flush it at a stop.
+- *Asking a running replica of 0.4.0.* Its status has nothing of its ledger, and the checkpoint service gives only the same old checkpoint. Only its leader tells events, through the client API. An upgraded follower would have to compare those with its own before it may lead,
+  and the old leader's stop is what makes it lead. So that would narrow the case and not close it. It was not built.
 - *Refusing.* The leader could answer 503 for that ID until its lease has run out. That also stops the holder whose lease was rightly kept on its standing share, which is the likelier reading, since the other needs LE1 too.
   And it does not remove the wrong answer. One reading has a release event that the other lacks, so every later event has two numbers, of which clients have read one.
 
-**Checked.** Another model accepted that only for the lapsed lease in an upgrade with every node stopped. Two things are left to try: ask a replica of 0.4.0 in a rolling upgrade, and refuse to start when too many lines are in doubt.
+**Checked.** Another model accepted the last argument only for the lapsed lease in an upgrade with every node stopped.
 
-**Test.** The expected failure in `OldCheckpointReadingTest`.
+**Test.** `OldCheckpointReadingTest` has the search, the stop, and the expected failure.

@@ -1,27 +1,28 @@
 package dev.tollgate.ledger;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.ledger.Snapshot.ReplacedLease;
 import dev.tollgate.model.Capability;
-import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The other ledgers that a checkpoint of 0.4.0 may stand for, since it lacks {@link ReplacedLease#staleShares}. They apply
- * the log beside the replica's own. A leader logs only what its own ledger has room for, so a record that one of them takes
- * and the replica refuses shows which ledger has answered the clients.
+ * The other ledgers that a checkpoint of 0.4.0 may stand for, by its {@link LinesInDoubt}. They apply the log beside the
+ * replica's own. A leader logs only what its own ledger has room for, so a record that one of them takes and the replica
+ * refuses shows which ledger has answered the clients.
+ *
+ * <p>Only one round of them fits in memory. Further rounds are tried when an admission would otherwise be lost.
  */
 public final class OtherReadings {
-    /** Each is a whole ledger, so a large checkpoint gets fewer. Further doubts are then settled in groups. */
-    private static final int MAX_READINGS = 15;
+    /** Each is a whole ledger, so a large checkpoint gets fewer. */
+    private static final int MAX_READINGS_PER_ROUND = 15;
+
+    /** Each applies the log since the checkpoint again. */
+    private static final int MAX_ROUNDS = 32;
 
     /** About 5 MB. One copy of any ledger also fits, since leases may fill only a third of the heap. */
     private static final int MAX_COPIED_LEASES = 10_000;
@@ -29,83 +30,135 @@ public final class OtherReadings {
     /** The replica takes no checkpoint meanwhile. */
     private static final long MAX_ENTRIES = 2_000_000;
 
-    /** Whether the successor came on to the share of that quota only at a renewal. */
-    private record Doubt(String successor, int quota) {}
-
     private final List<Reading> readings = new ArrayList<>();
+    private final Map<Integer, Long> mostUncounted;
+    private final int perRound;
+
+    /** Null once the checkpoint and the log since may be gone. */
+    private @Nullable LinesInDoubt lines;
+
     private long entries;
 
+    /** Whether the right reading may be none of those in memory. */
+    private boolean othersArePossible;
+
+    /** Until a lease comes on to a share that some reading has no room on, they differ only in their counts. */
+    private boolean mayRestOtherLeases;
+
+    /** Until a loan lapses after that, they all take the same admissions. */
+    private boolean mayHoldOtherLeases;
+
+    /** From then on no leader runs 0.4.0, and the replicas compare their ledgers. */
+    private boolean isCountedAnew;
+
+    private @Nullable String admissionInDoubt;
+    private List<Entry> latest = List.of();
+
     public OtherReadings(Snapshot stored) {
-        Estate estate = new Estate(stored.charter());
-        if (estate.has(Capability.SHARES_BY_LINE)) {
-            return;
+        LinesInDoubt doubted = new LinesInDoubt(stored);
+        mostUncounted = doubted.mostUncounted();
+        int affordable =
+                MAX_COPIED_LEASES / (stored.leases().size() + stored.replaced().size() + 1);
+        perRound = Math.max(1, Math.min(MAX_READINGS_PER_ROUND, affordable));
+        if (doubted.listedReadings() > 0) {
+            lines = doubted;
+            othersArePossible = !doubted.areAllAmongFirst(perRound);
+            beginRound(0);
         }
-        Map<String, Claims> counted = countedForSuccessors(stored);
-        Map<Doubt, Integer> doubts = new LinkedHashMap<>();
-        for (ReplacedLease old : stored.replaced()) {
-            Claims resting = StandingShares.borrowedQuotas(old.lease().onShares(), estate, stored.cell());
-            for (int quota : resting.resources()) {
-                if (counted.getOrDefault(old.successor(), Claims.NONE).amountOf(quota) > 0) {
-                    doubts.putIfAbsent(new Doubt(old.successor(), quota), doubts.size());
-                }
-            }
-        }
-        int affordable = Math.min(
-                MAX_READINGS,
-                MAX_COPIED_LEASES / (stored.leases().size() + stored.replaced().size() + 1));
-        int groups = Math.min(doubts.size(), Math.max(1, 31 - Integer.numberOfLeadingZeros(affordable + 1)));
-        for (int choice = 1; choice < 1 << groups; choice++) {
-            int chosen = choice;
-            Predicate<Doubt> stale = doubt -> {
-                Integer number = doubts.get(doubt);
-                return number != null && ((chosen >> (number % groups)) & 1) == 1;
-            };
-            readings.add(new Reading(withStale(stored, counted, stale)));
-        }
-    }
-
-    private static Map<String, Claims> countedForSuccessors(Snapshot stored) {
-        Map<String, ReplacedLease> bySuccessor = new HashMap<>();
-        stored.replaced().forEach(old -> bySuccessor.put(old.successor(), old));
-        Map<String, Claims> counted = new HashMap<>();
-        for (Snapshot.HeldLease lease : stored.leases()) {
-            ReplacedLease old = bySuccessor.get(lease.id());
-            if (old != null) {
-                counted.put(lease.id(), requireNonNullElse(old.staleShares(), lease.onShares()));
-            }
-        }
-        return counted;
-    }
-
-    private static Snapshot withStale(Snapshot stored, Map<String, Claims> counted, Predicate<Doubt> stale) {
-        return stored.withReplaced(stored.replaced().stream()
-                .map(old -> old.withStaleShares(counted.getOrDefault(old.successor(), Claims.NONE)
-                        .map((quota, amount) -> stale.test(new Doubt(old.successor(), quota)) ? 0 : amount)))
-                .toList());
     }
 
     /** Until then, the replica must keep the checkpoint and the log since. */
     public boolean areSettled() {
-        return readings.isEmpty();
+        return lines == null;
     }
 
-    /** The replica's own ledger stands. */
+    /** The replica's own ledger is the cell's. */
     public void settle() {
+        giveUpLog();
+        othersArePossible = false;
+        admissionInDoubt = null;
+    }
+
+    /** No other reading can be taken up from now on, but an admission that one might take is still noticed. */
+    public void giveUpLog() {
+        othersArePossible |= !readings.isEmpty();
         readings.clear();
+        lines = null;
+    }
+
+    /** How many rounds a search has. */
+    public int rounds() {
+        return lines == null ? 0 : Math.min(MAX_ROUNDS, (lines.listedReadings() + perRound - 1) / perRound);
+    }
+
+    /** If so, what no round takes was refused by the old leader too. */
+    public boolean roundsCoverAll() {
+        return lines != null && lines.areAllAmongFirst(rounds() * perRound);
+    }
+
+    /** Takes that round's readings in place of the present ones. They need the log from the checkpoint on. */
+    public void beginRound(int round) {
+        LinesInDoubt doubted = requireNonNull(lines);
+        readings.clear();
+        IntStream.range(round * perRound, Math.min((round + 1) * perRound, doubted.listedReadings()))
+                .forEach(index -> readings.add(new Reading(doubted.reading(index))));
     }
 
     /** Call it just before the replica's own ledger applies the batch. */
     public void apply(Batch batch, History soFar) {
-        entries += batch.entries().size();
-        if (entries > MAX_ENTRIES) {
-            settle();
-        }
+        latest = batch.entries();
         readings.forEach(reading -> reading.apply(batch, soFar));
     }
 
-    /** Call it just after. Null if the replica's own ledger stands, and otherwise the snapshot to apply the log to again. */
+    /** Call it just after that ledger has applied the batch for the first time. */
+    public void follow(Ledger own, Applied applied) {
+        admissionInDoubt = null;
+        if (lines == null && !othersArePossible) {
+            return;
+        }
+        mostUncounted.forEach((quota, amount) -> mayRestOtherLeases |= own.leastLeftOfShare(quota) < amount);
+        mayHoldOtherLeases |= mayRestOtherLeases && latest.stream().anyMatch(OtherReadings::endsATerm);
+        entries += latest.size();
+        if (othersArePossible && mayHoldOtherLeases) {
+            admissionInDoubt = firstRefusedAdmission(applied.outcomes());
+        }
+        // The reading in which all lines are stale is the last whose count comes to agree.
+        boolean allAgree = readings.isEmpty() && lines != null && !(othersArePossible && mayRestOtherLeases);
+        if (allAgree || isCountedAnew) {
+            settle();
+        } else if (entries > MAX_ENTRIES) {
+            giveUpLog();
+        }
+        isCountedAnew = applied.books().estate().has(Capability.SHARES_BY_LINE);
+    }
+
+    private static boolean endsATerm(Entry entry) {
+        return entry instanceof Entry.TermOver || entry instanceof Entry.WrittenOff;
+    }
+
+    private @Nullable String firstRefusedAdmission(List<Outcome> outcomes) {
+        for (int at = 0; at < outcomes.size(); at++) {
+            if (latest.get(at) instanceof Entry.Admit admit && outcomes.get(at) instanceof Outcome.Refused) {
+                return admit.query().id();
+            }
+        }
+        return null;
+    }
+
+    /** An ID that the replica refused in the latest batch, and that a reading which is not in memory may have admitted. */
+    public @Nullable String admissionInDoubt() {
+        return admissionInDoubt;
+    }
+
+    /** Drops those that refused a record of the latest batch which had these outcomes at the replica. */
+    public void dropRefuted(List<Outcome> outcomes) {
+        readings.removeIf(reading -> compare(reading.outcomes, outcomes) < 0);
+    }
+
+    /** Null if the replica's own ledger stands, and otherwise the snapshot to apply the log to again. */
     public @Nullable Snapshot betterThan(Ledger own, List<Outcome> outcomes) {
-        readings.removeIf(reading -> compare(reading.outcomes, outcomes) < 0 || reading.ledger.goesOnLike(own));
+        dropRefuted(outcomes);
+        readings.removeIf(reading -> reading.ledger.goesOnLike(own));
         Reading best = readings.stream()
                 .max((one, other) -> compare(one.outcomes, other.outcomes))
                 .orElse(null);

@@ -16,6 +16,9 @@ final class StandingShares {
     /** By borrowed quota, what the leases on its standing share hold. */
     private final Map<Integer, Long> used = new HashMap<>();
 
+    /** By quota, the least that a lease has left free as it came on to the share, since the snapshot. It decides nothing. */
+    private final Map<Integer, Long> leastLeft = new HashMap<>();
+
     StandingShares(Snapshot snapshot, Accounts accounts) {
         cell = snapshot.cell();
         this.accounts = accounts;
@@ -60,16 +63,24 @@ final class StandingShares {
         }
         Claims resting = held.stored().onShares();
         Claims others = borrowedQuotas(held.claims).less(resting);
-        Claims fitting = others.map((quota, amount) -> used.getOrDefault(quota, 0L) - inherited.amountOf(quota) + amount
-                        <= loans.terms().share(quota).open()
-                ? amount
-                : 0);
+        Claims fitting = others.map((quota, amount) -> amount <= leftOf(quota, inherited) ? amount : 0);
         boolean all = fitting.size() == others.size();
         if (fitting.size() > 0 && (all || accounts.estate().has(Capability.PARTIAL_STANDING_SHARES))) {
             held.onShare = all;
             held.someShares = all ? null : resting.plus(fitting);
             count(fitting, 1);
+            for (int quota : fitting.resources()) {
+                leastLeft.merge(quota, leftOf(quota, inherited), Math::min);
+            }
         }
+    }
+
+    private long leftOf(int quota, Claims inherited) {
+        return loans.terms().share(quota).open() - (used.getOrDefault(quota, 0L) - inherited.amountOf(quota));
+    }
+
+    long leastLeftOf(int quota) {
+        return leastLeft.getOrDefault(quota, Long.MAX_VALUE);
     }
 
     /** A lease that has just shrunk another rests on the same shares, even those that have been closed since. */

@@ -1,6 +1,7 @@
 package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
@@ -58,6 +59,7 @@ class OldCheckpointReadingTest implements Consensus.Listener {
             .foundedAt(FeatureLevel.THREE);
     private static final int QUOTA = new Estate(CHARTER).resourceIndex(Resource.coreQuotaName("t"));
     private static final int SITE_CORES = 32_000;
+    private static final int SHARE_CORES = 50;
 
     @TempDir
     Path root;
@@ -79,6 +81,88 @@ class OldCheckpointReadingTest implements Consensus.Listener {
     @KnownBug("NEW2200")
     void aLeaseThatLapsedStaysEndedThoughNobodyHasTakenItsRoom() throws Exception {
         restartAfterALapse(1, 22, true, 1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"8, 1", "8, 5", "12, 4", "12, 11"})
+    void theReadingIsFoundWhereOnlySomeOfManyLinesWereStale(int lines, int staleLines) throws Exception {
+        data = new DataFolder(root.resolve("data"), Identity.of(CHARTER, "b"));
+        try (var claim = data.claim()) {
+            long events = logALapseAmong(lines, staleLines, false);
+            try (Consensus upgraded = lead()) {
+                assertThat(upgraded.history().find("rest")).isNotNull();
+                assertThat(upgraded.history().find("resized")).isNotNull();
+                assertThat(apply(new Entry.Barrier()).books().tally().events()).isEqualTo(events);
+            }
+        }
+        assertThat(fault).isNull();
+    }
+
+    @Test
+    void aReplicaThatFindsNoReadingStaysStoppedUntilTheAdmissionIsGivenUp() throws Exception {
+        data = new DataFolder(root.resolve("data"), Identity.of(CHARTER, "b"));
+        try (var claim = data.claim()) {
+            logALapseAmong(20, 10, true);
+            var checkpointed = new Checkpoints(data).latestPosition();
+            try (Consensus upgraded = start()) {
+                TestCell.awaitTrue(() -> fault != null || upgraded.leadingTerm() != Consensus.NOT_LEADING);
+                assertThat(fault).hasMessageContaining("The log admits");
+                assertThat(upgraded.leadingTerm()).isEqualTo(Consensus.NOT_LEADING);
+            }
+            assertThat(new Checkpoints(data).latestPosition()).isEqualTo(checkpointed);
+            assertThatThrownBy(this::start).hasMessageContaining("admission-given-up");
+
+            Files.move(data.root().resolve("admission-in-doubt"), data.root().resolve("admission-given-up"));
+            fault = null;
+            try (Consensus upgraded = lead()) {
+                assertThat(upgraded.history().find("line0")).isNotNull();
+            }
+        }
+        assertThat(fault).isNull();
+    }
+
+    /**
+     * In each line a query of 1 core has replaced one of a half. Returns the number of events.
+     *
+     * @param lineByLine the lines then end, with a lapse after each, so that the log shows which were stale, and not only how many
+     */
+    private long logALapseAmong(int lines, int staleLines, boolean lineByLine) throws Exception {
+        data.redeem(Files.createFile(root.resolve("ticket")));
+        long events;
+        try (Consensus old = lead()) {
+            apply(new Entry.Lent(QUOTA, 1, 100_000));
+            apply(new Entry.OpenShares(CHARTER.version(), List.of(QUOTA)));
+            for (int line = 0; line < lines; line++) {
+                boolean stale = line < staleLines;
+                admit("old" + line, "t", 0.5, null);
+                admit("filler" + line, "t", stale ? SHARE_CORES - 1.5 * line - 0.5 : 1, null);
+                assertThat(admit("line" + line, "t", 1, "old" + line).onShare()).isEqualTo(!stale);
+                apply(new Entry.Complete("filler" + line, null));
+                apply(new Entry.Renew("line" + line));
+            }
+            checkpoint();
+            fillTheShareAndLapse("", lines, staleLines);
+            for (int ended = 1; lineByLine && ended <= staleLines; ended++) {
+                apply(new Entry.Complete("old" + (ended - 1), null));
+                fillTheShareAndLapse("-" + ended, lines, staleLines - ended);
+            }
+            events = apply(new Entry.Barrier()).books().tally().events();
+        }
+        CheckpointForgery.dropStaleShares(data);
+        return events;
+    }
+
+    /** With fewer stale lines, "rest" would have no room. With more, "resized" would have no lease to replace. */
+    private void fillTheShareAndLapse(String suffix, int lines, int staleLines) throws Exception {
+        double left = SHARE_CORES - lines - 0.5 * staleLines;
+        assertThat(admit("kept" + suffix, "t", left, null).onShare()).isTrue();
+        assertThat(admit("lapsed" + suffix, "t", 0.5, null).onShare()).isFalse();
+        apply(new Entry.TermOver(0, Long.MAX_VALUE));
+        admit("rest" + suffix, "other", SITE_CORES - lines - left, null);
+        admit("resized" + suffix, "t", left, "kept" + suffix);
+        for (String id : List.of("rest", "kept", "resized")) {
+            apply(new Entry.Complete(id + suffix, null));
+        }
     }
 
     private void restartAfterALapse(int staleLines, int further, boolean lapses, int rest) throws Exception {
@@ -132,7 +216,7 @@ class OldCheckpointReadingTest implements Consensus.Listener {
         });
     }
 
-    private Consensus lead() throws Exception {
+    private Consensus start() throws Exception {
         NodeConfig config = new NodeConfig(
                 "r",
                 NodeConfig.Role.REPLICA,
@@ -152,6 +236,11 @@ class OldCheckpointReadingTest implements Consensus.Listener {
                 this);
         consensus.start();
         consensus.witnessesHeard(Hearing.ENOUGH);
+        return consensus;
+    }
+
+    private Consensus lead() throws Exception {
+        start();
         TestCell.awaitTrue(() -> consensus.leadingTerm() != Consensus.NOT_LEADING);
         epoch = Epochs.next(consensus.leadingTerm(), epoch);
         seq = 0;
@@ -159,13 +248,13 @@ class OldCheckpointReadingTest implements Consensus.Listener {
         return consensus;
     }
 
-    private Snapshot.HeldLease admit(String id, String tenant, int cores, String replaces) throws Exception {
+    private Snapshot.HeldLease admit(String id, String tenant, double cores, String replaces) throws Exception {
         Query query = Query.of(id, 10, List.of(Input.of(List.of("s1"), 1, cores)))
                 .withTenant(tenant)
                 .withReplaces(replaces);
         Placement placement = new Placement(
                 List.of(new Placement.Part(0, 1, "s1", List.of("s1"), List.of("s1"))),
-                new Placement.Reserved(Map.of("s1", cores * 1000L), Map.of()),
+                new Placement.Reserved(Map.of("s1", Math.round(cores * 1000)), Map.of()),
                 0);
         Applied result = apply(new Entry.Admit(query, new Decision.Admission(id, placement, 0, 1)));
         assertThat(result.outcomes().get(0)).isInstanceOf(Outcome.Found.class);

@@ -12,6 +12,7 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replica.activity.Activity;
+import dev.tollgate.replica.store.AdmissionInDoubt;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
@@ -70,6 +71,12 @@ final class LedgerMachine extends BaseStateMachine {
     /** As of the last applied entry. Null from an earlier release's checkpoint until the log next names them. */
     private @Nullable Voters voters;
 
+    /** Null unless the ledger comes from one of its checkpoint's {@link OtherReadings}. */
+    private @Nullable Snapshot reading;
+
+    /** It stays set if none is found, so that no checkpoint is taken without the admission while the replica stops. */
+    private boolean isBetweenReadings;
+
     /** All that is replaced when a checkpoint is loaded. */
     private record State(
             DiskHistory history,
@@ -99,6 +106,7 @@ final class LedgerMachine extends BaseStateMachine {
         this.listener = listener;
         otherSites = new OtherSites(data, new Estate(founding.charter()));
         logFolder = new LogFolderSync(data);
+        AdmissionInDoubt.requireNone(data);
         StoredVoters.restore(data, checkpoints.latest());
         state = load();
     }
@@ -116,6 +124,7 @@ final class LedgerMachine extends BaseStateMachine {
 
     private State open(@Nullable Checkpoint from) throws IOException {
         Snapshot snapshot = from == null ? founding : from.ledger();
+        reading = null;
         return open(from, snapshot, new OtherReadings(snapshot));
     }
 
@@ -229,27 +238,54 @@ final class LedgerMachine extends BaseStateMachine {
     }
 
     private @Nullable Step advanceBestReading(LogEntryProto entry) throws IOException {
-        State now = state;
-        Step step = advance(now, entry, batch -> now.readings.apply(batch, now.history));
-        Snapshot better = step == null || step.applied == null || now.readings.areSettled()
-                ? null
-                : now.readings.betterThan(now.ledger, step.applied.outcomes());
-        if (better == null) {
+        OtherReadings readings = state.readings;
+        Step step = advance(state, entry, batch -> readings.apply(batch, state.history));
+        if (step == null || step.applied == null) {
             return step;
         }
-        Checkpoint from = requireNonNull(checkpoints.latest());
-        now.history.close();
-        state = open(from, better, now.readings);
-        step = applyAgain(from.position().index(), entry.getIndex());
+        readings.follow(state.ledger, step.applied);
+        Snapshot better = readings.betterThan(state.ledger, step.applied.outcomes());
+        String doubted = readings.admissionInDoubt();
+        if (better == null && doubted == null) {
+            return step;
+        }
+        isBetweenReadings = true;
+        for (int round = 0; better == null && round < readings.rounds(); round++) {
+            readings.beginRound(round);
+            reopen();
+            applyAgain(entry.getIndex(), true);
+            better = readings.betterThan(state.ledger, step.applied.outcomes());
+        }
+        if (better != null) {
+            reading = better;
+            reopen();
+            step = applyAgain(entry.getIndex(), false);
+        } else if (!readings.roundsCoverAll()) {
+            AdmissionInDoubt.stopFor(requireNonNull(doubted), data);
+            readings.giveUpLog();
+            LoggerFactory.getLogger(LedgerMachine.class).warn("The admission of {} is given up, as ordered.", doubted);
+        }
+        isBetweenReadings = false;
         listener.historyReplaced();
         return step;
     }
 
-    /** Returns what the last entry gave. */
-    private @Nullable Step applyAgain(long after, long last) throws IOException {
+    private void reopen() throws IOException {
+        Checkpoint from = requireNonNull(checkpoints.latest());
+        state.history.close();
+        state = open(from, reading == null ? from.ledger() : reading, state.readings);
+    }
+
+    /** Brings a state that was just opened up to that entry, and returns what the entry gave. */
+    private @Nullable Step applyAgain(long last, boolean withReadings) throws IOException {
+        State now = state;
+        Consumer<Batch> beforehand = withReadings ? batch -> now.readings.apply(batch, now.history) : batch -> {};
         Step step = null;
-        for (long index = after + 1; index <= last; index++) {
-            step = advance(state, requireNonNull(log.division().getRaftLog().get(index)), batch -> {});
+        for (long index = now.trail.latest().position().index() + 1; index <= last; index++) {
+            step = advance(now, requireNonNull(log.division().getRaftLog().get(index)), beforehand);
+            if (withReadings && step != null && step.applied != null) {
+                now.readings.dropRefuted(step.applied.outcomes());
+            }
         }
         return step;
     }
@@ -320,7 +356,7 @@ final class LedgerMachine extends BaseStateMachine {
         state = open(checkpoints.adopt(good.folder(), good.position()));
         checkpoints.dropAllBut(1);
         state.readings.settle();
-        applyAgain(from, applied);
+        applyAgain(applied, false);
         rejoined();
         return true;
     }
@@ -335,6 +371,7 @@ final class LedgerMachine extends BaseStateMachine {
     }
 
     private void checkpoint(State now, Position position) {
+        reading = null;
         Checkpoint.Extras extras = new Checkpoint.Extras(now.activity.stored(), voters, terms);
         Future<?> unused = now.history
                 .checkpoint(checkpoints, position, now.ledger.snapshot(), extras)
@@ -352,9 +389,10 @@ final class LedgerMachine extends BaseStateMachine {
         if (!paused
                 && overruledAt == null
                 && betweenEntries
+                && !isBetweenReadings
                 && !applied.equals(Position.NONE)
                 && now.schedule.begin()) {
-            now.readings.settle();
+            now.readings.giveUpLog();
             now.history.endBatch();
             checkpoint(now, applied);
         }
