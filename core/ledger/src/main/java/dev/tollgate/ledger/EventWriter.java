@@ -2,6 +2,7 @@ package dev.tollgate.ledger;
 
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.Footprint;
 import java.time.Instant;
 import java.util.List;
 
@@ -12,6 +13,12 @@ final class EventWriter {
     interface Draft {
         Event at(long seq, Instant time);
     }
+
+    /**
+     * Decisions wait while old events are read, so large ones end a step early. It goes by their content, and not by the
+     * history's pages, so that replicas with equal events end at the same one.
+     */
+    private static final long FULL_STEP_BYTES = 1 << 20;
 
     private final History history;
     private Tally tally;
@@ -50,17 +57,21 @@ final class EventWriter {
     /** The latest come first, since their IDs are the likeliest to be asked about. */
     void digestOld(int count) {
         long rest = Math.max(0, undigested - count);
-        for (long after = rest; after < undigested; ) {
-            List<Event> page = history.events(after, (int) (undigested - after));
+        long bytes = 0;
+        while (undigested > rest) {
+            List<Event> page = history.eventsBackFrom(undigested, (int) (undigested - rest));
             if (page.isEmpty()) {
-                break;
+                undigested = rest;
             }
             for (Event event : page) {
                 digest = Digests.of(digest, event.seq(), Digests.ofEvent(event)) | 1;
+                undigested--;
+                bytes += Footprint.of(event);
+                if (bytes >= FULL_STEP_BYTES) {
+                    return;
+                }
             }
-            after += page.size();
         }
-        undigested = rest;
     }
 
     long undigested() {

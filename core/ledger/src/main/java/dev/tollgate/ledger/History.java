@@ -10,10 +10,10 @@ public interface History extends Decisions {
     void append(Event event);
 
     /**
-     * The next events of earlier batches. It may give fewer than it has. Only a ledger from before feature level 4 needs them, so
-     * another's history may give none.
+     * Events of earlier batches, from that one back towards the first. It may give fewer than it has. Only a ledger from before
+     * feature level 4 needs them, so another's history may give none.
      */
-    default List<Event> events(long after, int limit) {
+    default List<Event> eventsBackFrom(long seq, int limit) {
         return List.of();
     }
 

@@ -4,6 +4,7 @@ import dev.tollgate.model.Event;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,8 +44,12 @@ public final class MemoryHistory implements History {
     }
 
     @Override
-    public List<Event> events(long after, int limit) {
-        return events.stream().filter(event -> event.seq() > after).limit(limit).toList();
+    public List<Event> eventsBackFrom(long seq, int limit) {
+        return events.stream()
+                .filter(event -> event.seq() <= seq)
+                .sorted(Comparator.comparingLong(Event::seq).reversed())
+                .limit(limit)
+                .toList();
     }
 
     public List<Event> events() {

@@ -152,8 +152,8 @@ public final class OtherReadings {
         }
 
         @Override
-        public List<Event> events(long after, int limit) {
-            return earlier.events(after, limit);
+        public List<Event> eventsBackFrom(long seq, int limit) {
+            return earlier.eventsBackFrom(seq, limit);
         }
 
         @Override

@@ -7,7 +7,6 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Query;
-import dev.tollgate.testing.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +45,6 @@ class DigestTest {
     }
 
     @Test
-    @KnownBug("NEW2347")
     void oneStepDoesNotReadThirtyMegabytesOfOldEvents() {
         TwoCells cells = new TwoCells(FeatureLevel.THREE);
         Map<String, String> labels = new HashMap<>();
@@ -60,8 +58,8 @@ class DigestTest {
         cells.apply(new Entry.DigestOldEvents(500));
 
         assertThat(cells.ledger.undigestedEvents())
-                .as("the events that are left for later steps")
-                .isPositive();
+                .as("the events that are left for later steps, which every release must count alike")
+                .isEqualTo(491);
     }
 
     private static long digestAfter(Entry entry) {

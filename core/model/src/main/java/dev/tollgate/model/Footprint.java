@@ -4,7 +4,10 @@ import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** About how many bytes of heap a value takes, erring high. Whatever holds values that clients shape counts these. */
+/**
+ * About how many bytes of heap a value takes, erring high. Whatever holds values that clients shape counts these. The ledger
+ * does too, so a change to an event's figure needs a feature level.
+ */
 public final class Footprint {
     /** An object with a few fields, and the reference to it. */
     public static final long OBJECT_BYTES = 48;

@@ -125,8 +125,8 @@ public final class Activity implements History {
     }
 
     @Override
-    public List<Event> events(long after, int limit) {
-        return history.events(after, limit);
+    public List<Event> eventsBackFrom(long seq, int limit) {
+        return history.eventsBackFrom(seq, limit);
     }
 
     @Override

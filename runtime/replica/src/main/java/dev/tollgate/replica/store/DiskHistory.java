@@ -174,10 +174,15 @@ public final class DiskHistory implements History, AutoCloseable {
      * Sees every batch that has ended, so it waits for the writer. Large events end the page early, so only an empty
      * one marks the end.
      */
-    @Override
     public List<Event> events(long after, int limit) {
         inTurn(open -> true).join();
         return use(open -> open.read(after, limit));
+    }
+
+    @Override
+    public List<Event> eventsBackFrom(long seq, int limit) {
+        inTurn(open -> true).join();
+        return use(open -> open.readBack(seq, limit));
     }
 
     /** Saves the history as it is now, with the ledger that goes with it, without making the caller wait. */

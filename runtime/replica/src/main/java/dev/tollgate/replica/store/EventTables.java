@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
@@ -217,12 +218,22 @@ final class EventTables implements AutoCloseable {
 
     /** Large events end the page early, so only an empty one marks the end. */
     List<Event> read(long after, int limit) throws RocksDBException {
+        return page(cursor -> cursor.seek(key(Math.max(after, 0) + 1)), RocksIterator::next, limit);
+    }
+
+    /** The same, from that event back towards the first. */
+    List<Event> readBack(long seq, int limit) throws RocksDBException {
+        return page(cursor -> cursor.seekForPrev(key(seq)), RocksIterator::prev, limit);
+    }
+
+    private List<Event> page(Consumer<RocksIterator> start, Consumer<RocksIterator> step, int limit)
+            throws RocksDBException {
         List<Event> page = new ArrayList<>();
         long bytes = 0;
         try (ReadOptions scan = new ReadOptions().setFillCache(false);
                 RocksIterator cursor = db.newIterator(events, scan)) {
-            cursor.seek(key(Math.max(after, 0) + 1));
-            for (; cursor.isValid() && page.size() < limit && bytes < FULL_PAGE_BYTES; cursor.next()) {
+            start.accept(cursor);
+            for (; cursor.isValid() && page.size() < limit && bytes < FULL_PAGE_BYTES; step.accept(cursor)) {
                 byte[] stored = cursor.value();
                 bytes += stored.length;
                 page.add(Binary.decode(stored, Event.class));

@@ -62,6 +62,8 @@ class DiskHistoryTest {
                 }
                 history.endBatch();
                 assertThat(history.events(7, 5)).isEqualTo(expected.events().subList(7, 12));
+                assertThat(history.eventsBackFrom(12, 5)).hasSize(5).isEqualTo(expected.eventsBackFrom(12, 5));
+                assertThat(history.eventsBackFrom(3, 5)).extracting(Event::seq).containsExactly(3L, 2L, 1L);
                 assertThat(history.events(Long.MAX_VALUE, 5)).isEmpty();
                 CompletableFuture<Checkpoint> saved = history.checkpoint(checkpoints, new Position(1, start), LEDGER);
                 next("after", expected, random).ifPresent(history::append);

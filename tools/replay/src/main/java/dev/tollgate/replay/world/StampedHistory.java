@@ -48,8 +48,8 @@ final class StampedHistory implements History {
     }
 
     @Override
-    public List<Event> events(long after, int limit) {
-        return beforeTheDigest.tailMap(after, false).values().stream()
+    public List<Event> eventsBackFrom(long seq, int limit) {
+        return beforeTheDigest.headMap(seq, true).descendingMap().values().stream()
                 .limit(limit)
                 .toList();
     }
