@@ -19,7 +19,13 @@ It finds just the same if a twin, founded from the same files, has taken those a
 | Follow only a cell that was overridden | A twin may have been overridden too. The order does not say which agents it is about. |
 | Give a cluster that starts on nothing no ID | Any twin's node could then stop its cells. |
 
-**The second way** may have a fix, and none was tried. The raise cannot wait for a fenced cell's machines, which may be off for good, and nothing is decided below level 3.
-By a reading, it takes the same ID anyway while its leader knows the first cell's generation, and otherwise those agents take the new ID with a configuration that has it. No test shows this way.
+**The second way** was shown with real nodes and scripted replicas. The first cell raises the level, and is lost and fenced before the others learn the ID. The next raise makes the same ID from that cell's generation.
+But a node with no ID did not store generations, so that 0.3.0 could still read its file. A leader that had restarted therefore drew a random ID.
+
+That is fixed: such a node stores the first cell's generation in a line of its own, which earlier releases skip. The test is `UpgradedClusterIdTest.aRestartedCellRaisesUnderTheIdThatOnlyAFencedCellHad`.
+
+**What remains of it.** The IDs still differ if that leader has also lost its `NAME.seen.found`, or last saw the first cell under 0.4.0. They differ too if the first cell was overridden between its raise and its fence.
+The raise cannot wait for a fenced cell's machines, which may be off for good. Nor can it be refused, since nothing is decided below level 3.
+Left to try: have every node store the proposed ID before the raise. That needs a new message.
 
 **Expected failure.** `UpgradedClusterIdTest.anAgentFollowsItsCellBackToTheIdOfARestoredBackup`, with a scripted replica. It shows the end of the first of those ways. To the agent, the restored cell looks just like a twin at the same address.

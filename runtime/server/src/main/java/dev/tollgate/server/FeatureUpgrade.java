@@ -95,7 +95,7 @@ final class FeatureUpgrade {
             return inUse;
         }
         String first = cluster.estate().cells().get(0).name();
-        long generation = first.equals(config.cell()) ? leader.generation() : switchboard.generationOf(first);
+        long generation = first.equals(config.cell()) ? leader.generation() : switchboard.firstGeneration();
         return HexFormat.of()
                 .toHexDigits(generation != Recipient.UNKNOWN_GENERATION ? generation : new SecureRandom().nextLong());
     }

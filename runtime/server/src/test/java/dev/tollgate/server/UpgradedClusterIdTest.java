@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -135,6 +136,35 @@ class UpgradedClusterIdTest {
         startAmong();
 
         assertThat(raises.take().clusterId()).isEqualTo(first);
+    }
+
+    @Test
+    void aRestartedCellRaisesUnderTheIdThatOnlyAFencedCellHad() throws Exception {
+        ClusterConfig two = Nodes.TWO_CELLS.foundedAt(FeatureLevel.TWO);
+        nodes = new Nodes(folder, two).replica("eu", "fra", "eu").replica("us", "iad", "us");
+        logged = two;
+        replica.leader = "eu";
+        replica.generation = 7;
+        BlockingQueue<Request.RaiseFeatureLevel> laterRaises = new LinkedBlockingQueue<>();
+        List<String> fenced = new CopyOnWriteArrayList<>();
+        ScriptedReplica survivor = new ScriptedReplica("us");
+        survivor.answers = request -> {
+            if (request instanceof Request.RaiseFeatureLevel raise) {
+                laterRaises.add(raise);
+            }
+            return new Answer.Synced(1, two, List.copyOf(fenced));
+        };
+        startAmong();
+        nodes.start(survivor, "us");
+        String first = raises.take().clusterId();
+        await(() -> survivor.network.generationOf("eu") == 7);
+
+        nodes.stop("eu");
+        nodes.stop("us");
+        nodes.start(survivor, "us");
+        fenced.add("eu");
+
+        assertThat(laterRaises.take().clusterId()).isEqualTo(first);
     }
 
     @Test

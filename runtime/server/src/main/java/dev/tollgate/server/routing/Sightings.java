@@ -51,6 +51,7 @@ public final class Sightings implements AutoCloseable {
     private final AtomicBoolean due = new AtomicBoolean();
     private volatile long writtenNanos = System.nanoTime();
     private volatile @Nullable String clusterId;
+    private volatile long firstGeneration = Recipient.UNKNOWN_GENERATION;
     private boolean unsynced;
     private boolean warned;
 
@@ -77,9 +78,10 @@ public final class Sightings implements AutoCloseable {
     private void recall(String line) {
         String[] words = line.split(" ", -1);
         boolean hasId = words.length == WORDS + 2;
+        boolean isFirstGeneration = words.length == WORDS + 1;
         boolean mayBeOurs = hasId
                 ? clusterId == null || words[9].equals(clusterId)
-                : words.length == WORDS && founding.clusterId() == null;
+                : (words.length == WORDS || isFirstGeneration) && founding.clusterId() == null;
         if (mayBeOurs
                 && line.equals(checked(line.substring(0, line.lastIndexOf(' '))))
                 && (words[0].equals(cluster)
@@ -88,6 +90,9 @@ public final class Sightings implements AutoCloseable {
             keep(new Envelope.Commit(
                     (int) number(words[4]), number(words[5]), number(words[6]), number(words[7]), generation));
             clusterId = hasId ? words[9] : clusterId;
+            if (isFirstGeneration) {
+                firstGeneration = number(words[8]);
+            }
         }
     }
 
@@ -107,6 +112,14 @@ public final class Sightings implements AutoCloseable {
     @Nullable
     String clusterId() {
         return clusterId;
+    }
+
+    /** The first cell's generation as it was last seen. It is kept through a restart only while the node has no ID. */
+    long firstGeneration() {
+        Envelope.Commit first = of(0);
+        return first == null || first.generation() == Recipient.UNKNOWN_GENERATION
+                ? firstGeneration
+                : first.generation();
     }
 
     void joinCluster(String id) {
@@ -130,9 +143,20 @@ public final class Sightings implements AutoCloseable {
         furthest.merge(seen.cell(), seen, (before, now) -> now.follows(before) ? now : before);
     }
 
-    private String line(Envelope.Commit seen) {
+    /** A cluster with no ID will take that of the first cell's generation, which has a line that earlier releases skip. */
+    private String text() {
         String id = clusterId;
-        String identity = id == null ? "" : " " + hex(seen.generation()) + " " + id;
+        String text = furthest.values().stream()
+                .map(seen -> line(seen, id == null ? "" : " " + hex(seen.generation()) + " " + id) + "\n")
+                .collect(Collectors.joining());
+        Envelope.Commit first = of(0);
+        long generation = firstGeneration();
+        return id == null && first != null && generation != Recipient.UNKNOWN_GENERATION
+                ? text + line(first, " " + hex(generation)) + "\n"
+                : text;
+    }
+
+    private String line(Envelope.Commit seen, String identity) {
         return checked(LongStream.of(
                         founding.version(),
                         founding.resources().size(),
@@ -150,7 +174,7 @@ public final class Sightings implements AutoCloseable {
         if (!due.getAndSet(false)) {
             return;
         }
-        String text = furthest.values().stream().map(seen -> line(seen) + "\n").collect(Collectors.joining());
+        String text = text();
         try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw")) {
             out.write(text.getBytes(ISO_8859_1));
             out.setLength(text.length());

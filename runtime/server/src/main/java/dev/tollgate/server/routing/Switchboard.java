@@ -94,6 +94,11 @@ public final class Switchboard implements Agent.Network {
         return route == null ? Recipient.UNKNOWN_GENERATION : route.generation();
     }
 
+    /** The same for the first cell, even if this node has restarted since and has no ID yet. */
+    public long firstGeneration() {
+        return sightings.firstGeneration();
+    }
+
     private @Nullable CellRoute routeTo(@Nullable String cell) {
         for (CellRoute route : routes) {
             if (route.cellName.equals(cell)) {
