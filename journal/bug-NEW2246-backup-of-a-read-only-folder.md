@@ -8,4 +8,4 @@ Suspected by a model's reading, and shown on real processes. A stopped replica's
 
 **Fix.** If no replica runs and the folder cannot be written, its files are copied directly, and checked as usual.
 
-**Test.** `BackupTest.aReadOnlyFolderIsBackedUpWithoutAWriteToIt` checks the copying. The command itself was run on a read-only mount, before and after the fix.
+**Test.** `BackupTest.aReadOnlyFolderIsBackedUpWithoutAWriteToIt` checks the copying, and fails if that goes the old way. The command itself was run on a read-only mount, before and after the fix.

@@ -14,4 +14,4 @@ If no agent answers, or the cell is not fenced, it refuses as before, and says w
 
 **Not chosen.** Inferring the fence from the missing hosts, or taking it from an option, would let one slip revoke a living cell.
 
-**Test.** `KitTest.aLostCellsHostsAreDroppedAndRevokedOnlyOnceTheClusterSaysThatItIsFenced`.
+**Test.** `KitTest.aLostCellsHostsAreDroppedAndRevokedOnlyOnceTheClusterSaysThatItIsFenced`. It fails with that message if the kit does not ask for fences.
