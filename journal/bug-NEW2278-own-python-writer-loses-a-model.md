@@ -10,6 +10,8 @@ A tester that was a model found it on real processes. It is the rest of [NEW2049
 Any other refusal on that thread, of a write or of a query, copies the old model to `_replaced-UUID` in the model's folder, and the error names it. If nothing of the new model exists yet, the old one goes back in its place.
 That lasts until the thread's next save, or its next successful write elsewhere. The refusals that it misses are [NEW2374](bug-NEW2374-refusal-in-a-python-writer-loses-a-model.md). That the folder has changed is [NEW2372](bug-NEW2372-refusal-leaves-half-a-model.md).
 
+NEW2374's fix has since moved the copy beside the model, and makes it before the save.
+
 **What lost.** To undo the save would lose a finished model. The first draft did that for a JVM model that was saved inside the folder, and the test caught it.
 
 **Cost.** An unrelated write into such a model's folder ignores `maxWaitSeconds`. An unrelated refusal can leave one needless copy there, which the next overwrite deletes.

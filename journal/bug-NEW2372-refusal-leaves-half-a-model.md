@@ -1,4 +1,4 @@
-# NEW2372. A refusal halfway through your own Python `MLWriter` leaves half the new model, with the old one in a subfolder
+# NEW2372. A refusal halfway through your own Python `MLWriter` leaves half the new model, with the old one beside it
 
 Status: open
 
@@ -7,5 +7,8 @@ A reviewer that was a model found it in the fix of [NEW2278](bug-NEW2278-own-pyt
 **Cause.** Nothing shows whether the save has ended, so to put the old model back could lose a finished one.
 
 **Right.** The old model is at its path. To refuse every overwrite by such a writer would also do, but would stop each program that saves a transformer of its own.
+
+**Attempt.** [A lasting copy](bug-NEW2374-refusal-in-a-python-writer-loses-a-model.md) keeps the old model, but not at its path. PySpark's `MLWriter.save` tells the JVM nothing when it ends.
+After a refusal that `ModelSave` does not see, the path may hold nothing, and only the driver's log names the copy.
 
 **Expected failure.** `ModelSaveTest.aLaterWriteOfAnyPythonWriterIsPartOfItsSave`.

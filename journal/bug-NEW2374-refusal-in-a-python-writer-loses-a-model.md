@@ -1,6 +1,6 @@
 # NEW2374. Some refusals inside a user's own Python `MLWriter` still lose the old model
 
-Status: open
+Status: fixed
 
 A tester that was a model found five ways on real processes. They are the rest of [NEW2278](bug-NEW2278-own-python-writer-loses-a-model.md).
 
@@ -9,6 +9,12 @@ A tester that was a model found five ways on real processes. They are the rest o
 
 **What was fixed.** The fifth: a writer that first wrote elsewhere had its copy deleted. That is now kept until something of the new model exists. `ModelSaveTest.aPythonWriterMayBeginWithAWriteElsewhere` shows it.
 
-**Right.** No refusal loses it. To catch each refusal has failed twice, so the next try should put the copy in a lasting place before the save begins.
+**Fix.** To catch each refusal failed twice. Now the old model is copied to `_replaced-UUID` in its parent folder before PySpark deletes it. If that folder may not hold it, the overwrite is refused first.
+The copy is deleted only when the old model has been put back.
 
-**Expected failure.** `ModelSaveTest.aRefusedQueryOfAPipelinesOwnStageLosesNoModel`.
+**What lost,** by argument. One copy for each path would let a retry replace the good copy with half a model. A copy inside the model's folder would fail writers that need their path not to exist.
+
+**Cost.** Each overwrite by a Python writer, even one that succeeds, leaves a copy that the user must delete.
+
+**Tests.** `ModelSaveTest.aRefusedQueryOfAPipelinesOwnStageLosesNoModel`, `theOldModelOutlastsAnUnseenRefusalAndAFailedRetry` and `anOverwriteFromPythonIsRefusedIfNoCopyMayLieBesideTheModel`.
+The first used to ask for the old model at its own path. That is [NEW2372](bug-NEW2372-refusal-leaves-half-a-model.md).

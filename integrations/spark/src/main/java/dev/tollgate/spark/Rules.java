@@ -75,7 +75,7 @@ final class Rules {
             CheckedRelation.putIn(plan, folders);
             return BoxedUnit.UNIT;
         });
-        extensions.injectPlannerStrategy(session -> new Buckets(session, folders));
+        extensions.injectPlannerStrategy(session -> new Buckets(session, folders, FileWrite::hasChosenLayout));
         extensions.injectColumnar(session -> new ColumnarRule() {
             @Override
             public Rule<SparkPlan> preColumnarTransitions() {

@@ -105,7 +105,6 @@ class BucketsTest {
     }
 
     @Test
-    @KnownBug("NEW2373")
     void aSortedWriteKeepsTheBuckets() throws Exception {
         spark.sql("CREATE TABLE sums (k BIGINT, n BIGINT) USING csv");
         var state = spark.sessionState();

@@ -1,5 +1,6 @@
 package dev.tollgate.spark;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -54,7 +56,8 @@ class ModelSaveTest {
 
     @BeforeEach
     void saveTheOldModel() throws IOException {
-        model = Files.createTempDirectory(Files.createDirectories(lake.resolve("own")), "model");
+        model = Files.createTempDirectory(Files.createDirectories(lake.resolve("own")), "models")
+                .resolve("model");
         writeMetadata("old");
     }
 
@@ -130,11 +133,11 @@ class ModelSaveTest {
 
             Throwable refusal = catchThrowable(call);
 
-            File[] kept = model.toFile().listFiles(entry -> entry.getName().startsWith("_replaced"));
+            File[] kept = lastingCopies();
             assertThat(kept).hasSize(1);
             assertThat(ExceptionUtils.getThrowableList(refusal)).hasAtLeastOneElementOfType(PlacementException.class);
             assertThat(refusal).hasStackTraceContaining("is kept in file:" + kept[0]);
-            assertThat(new File(kept[0], "metadata/part-0")).hasContent("old");
+            assertThat(new File(kept[0], "model/metadata/part-0")).hasContent("old");
             assertThat(model.resolve("metadata/part-0")).hasContent("new");
         }
     }
@@ -164,12 +167,40 @@ class ModelSaveTest {
     }
 
     @Test
-    @KnownBug("NEW2374")
     void aRefusedQueryOfAPipelinesOwnStageLosesNoModel() throws IOException {
         new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
         writeMetadata(PIPELINE);
 
-        assertRefusalLeaves("old", () -> spark.range(1).count());
+        assertThatThrownBy(() -> spark.range(1).count()).isInstanceOf(PlacementException.class);
+
+        assertThat(keptMetadata()).containsExactly("old");
+    }
+
+    @Test
+    void theOldModelOutlastsAnUnseenRefusalAndAFailedRetry() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata("half");
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+
+        assertRefusalLeaves("half", () -> spark.range(1).count());
+        assertThat(keptMetadata()).containsExactly("old");
+    }
+
+    @Test
+    void anOverwriteFromPythonIsRefusedIfNoCopyMayLieBesideTheModel() {
+        assertRefusalLeaves("old", () -> new FileSystemOverwrite().handleOverwrite(lake + "/own", true, spark));
+    }
+
+    private File[] lastingCopies() {
+        return requireNonNull(model.resolve("..")
+                .normalize()
+                .toFile()
+                .listFiles(entry -> entry.getName().startsWith("_replaced")));
+    }
+
+    private Stream<String> keptMetadata() {
+        return Stream.of(lastingCopies())
+                .map(copy -> Failable.get(() -> Files.readString(copy.toPath().resolve("model/metadata/part-0"))));
     }
 
     private void writeMetadata(String text) throws IOException {

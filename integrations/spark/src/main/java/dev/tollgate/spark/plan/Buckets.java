@@ -33,8 +33,11 @@ public final class Buckets extends SparkStrategy {
 
     private final SparkSession session;
     private final Folders folders;
+    private final Predicate<LogicalPlan> writesEachPartition;
 
-    public Buckets(SparkSession session, Folders folders) {
+    /** {@code writesEachPartition} tells whether a step is a write that makes a file of each of its query's partitions. */
+    public Buckets(SparkSession session, Folders folders, Predicate<LogicalPlan> writesEachPartition) {
+        this.writesEachPartition = writesEachPartition;
         this.session = session;
         this.folders = folders;
     }
@@ -48,7 +51,7 @@ public final class Buckets extends SparkStrategy {
         }
         query.setTagValue(SEEN, true);
         SparkPlan plain = session.sessionState().planner().plan(query).next();
-        return Scala.seq(List.of(matterTo(plain) ? plain : switchedOff(plain)));
+        return Scala.seq(List.of(matterTo(query, plain) ? plain : switchedOff(plain)));
     }
 
     static boolean areReadBy(SparkPlan step) {
@@ -62,9 +65,10 @@ public final class Buckets extends SparkStrategy {
     }
 
     /** Rows that may not reach the driver are summed up where they are, folder by folder, unless the query itself samples. */
-    private boolean matterTo(SparkPlan plan) {
+    private boolean matterTo(LogicalPlan query, SparkPlan plan) {
         return scansUnder(plan, Steps::isRandom).findAny().isPresent()
                 || ((isKept(plan)
+                                || query.exists(writesEachPartition::test)
                                 || scansUnder(plan, Buckets::seesPartitions)
                                         .findAny()
                                         .isPresent())

@@ -23,6 +23,8 @@ import org.apache.hadoop.fs.Path;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.util.Utils;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Undoes the save of an MLlib model if one of its writes is refused. MLlib deletes the old model first, and then makes a write
@@ -30,11 +32,14 @@ import org.jspecify.annotations.Nullable;
  * thread's next write elsewhere or the application's end.
  *
  * <p>A user's own Python writer has parts that nothing names, so what follows it may or may not belong to the save. Neither model
- * may be lost then. A write into the model's folder waits for room, and any other refusal leaves both models in that folder.
+ * may be lost then, and not every refusal passes this class. So before PySpark deletes a model, a lasting copy is made beside it.
+ * A write into the model's folder waits for room.
  */
 public final class ModelSave {
-    /** Spark's readers skip such a name, and the next overwrite deletes it. */
-    private static final String OLD_MODEL = "_replaced";
+    private static final Logger LOG = LoggerFactory.getLogger(ModelSave.class);
+
+    /** Spark's readers skip such a name. */
+    private static final String OLD_MODEL = "_replaced-";
 
     /** MLlib is not on every class path. */
     private static final String WRITER = "org.apache.spark.ml.util.MLWriter";
@@ -72,6 +77,9 @@ public final class ModelSave {
     /** Whether PySpark makes the calls for the parts, so that the stack does not show them to be one save. */
     private final boolean fromPython;
 
+    /** It is deleted only once the old model is back at its path, since nothing shows that the new one is whole. */
+    private @Nullable Path lastingCopy;
+
     private @Nullable Role running;
     private boolean hasWritten;
 
@@ -95,7 +103,7 @@ public final class ModelSave {
             forget();
             folders.checkWrite(path, Residency.ANYWHERE);
             ModelSave save = new ModelSave(files, path, writers == 0);
-            save.copyOldModel();
+            save.copyOldModel(folders);
             LAST.set(save);
         }
     }
@@ -202,12 +210,15 @@ public final class ModelSave {
         return text.toString();
     }
 
-    private void copyOldModel() {
+    private void copyOldModel(Folders folders) {
         try {
             if (exists(model)) {
                 FileUtil.copy(files, model, oldModel(), false, files.getConf());
+                if (fromPython) {
+                    lastingCopy = copyBesideModel(folders);
+                }
             }
-        } catch (IOException fault) {
+        } catch (IOException | PlacementException fault) {
             FileUtil.fullyDelete(backup);
             throw new PlacementException(
                     "Tollgate cannot keep a copy of " + model + " to put back after a refusal. Save to a new path. "
@@ -216,19 +227,37 @@ public final class ModelSave {
         }
     }
 
+    /** The copy gets its name only when it is whole. */
+    private Path copyBesideModel(Folders folders) throws IOException {
+        String id = UUID.randomUUID().toString();
+        Path partial = new Path(model.getParent(), "_copying-" + id);
+        Path whole = new Path(model.getParent(), OLD_MODEL + id);
+        Path name = new Path(null, null, "./" + model.getName());
+        folders.checkWrite(whole, folders.residencyUnder(model));
+        try {
+            if (!FileUtil.copy(files, model, files, new Path(partial, name), false, files.getConf())
+                    || !files.rename(partial, whole)) {
+                throw new IOException("It could not make " + whole + ".");
+            }
+        } finally {
+            files.delete(partial, true);
+        }
+        LOG.warn("The model that was at {} is kept in {}. Delete that once the new one is saved.", model, whole);
+        return whole;
+    }
+
     /** An interrupt may be why the write failed. */
     private void afterRefusal(Role role, Exception refusal) {
         boolean interrupted = Thread.interrupted();
         try {
             if (role == Role.PART || (fromPython && !hasWritten && !exists(model))) {
                 files.delete(model, true);
-                putOldModelAt(model);
-            } else if (oldModel().exists() && exists(model) && (role == Role.LIKELY_PART || hasUnknownParts())) {
-                Path kept = new Path(model, OLD_MODEL + "-" + UUID.randomUUID());
-                putOldModelAt(kept);
+                putOldModelBack();
+            } else if (lastingCopy != null) {
                 throw new PlacementException(
                         refusal.getMessage() + " If this was part of the save of " + model
-                                + ", that model is incomplete. The one that it replaces is kept in " + kept + ".",
+                                + ", that model is incomplete. The one that it replaces is kept in " + lastingCopy
+                                + ".",
                         refusal);
             }
         } catch (IOException fault) {
@@ -244,9 +273,12 @@ public final class ModelSave {
         }
     }
 
-    private void putOldModelAt(Path folder) throws IOException {
+    private void putOldModelBack() throws IOException {
         if (oldModel().exists()) {
-            FileUtil.copy(oldModel(), files, folder, false, files.getConf());
+            FileUtil.copy(oldModel(), files, model, false, files.getConf());
+        }
+        if (lastingCopy != null && exists(model)) {
+            files.delete(lastingCopy, true);
         }
         forget();
     }

@@ -118,8 +118,16 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
      * that admitted only after the command has deleted.
      */
     private boolean keepsLayout(SparkPlan plan) {
-        if (insert.getTagValue(SORTED).isDefined()
-                || plan.outputOrdering().exists(key -> key.exists(PlanExpression.class::isInstance))) {
+        return hasChosenLayout(insert)
+                || plan.outputOrdering().exists(key -> key.exists(PlanExpression.class::isInstance));
+    }
+
+    /** Whether it is a write whose query sorts or repartitions, or reads a cache or an RDD. */
+    public static boolean hasChosenLayout(LogicalPlan command) {
+        if (!(command instanceof InsertIntoHadoopFsRelationCommand insert)) {
+            return false;
+        }
+        if (insert.getTagValue(SORTED).isDefined()) {
             return true;
         }
         LogicalPlan query = insert.query() instanceof WriteFiles files ? files.child() : insert.query();
