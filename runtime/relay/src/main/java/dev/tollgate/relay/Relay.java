@@ -32,6 +32,9 @@ public final class Relay implements AutoCloseable {
     /** Each takes two file descriptors. */
     private static final int MOST_READS = 2048;
 
+    /** A read counts its bytes in an int. */
+    private static final int MOST_OVERFLOW_BYTES = 1 << 30;
+
     private static final long SWEEP_MS = 10_000;
 
     private static final int DISK_THREADS = 16;
@@ -104,7 +107,13 @@ public final class Relay implements AutoCloseable {
                 new Permits(config.site(), settings.scale(), heapBytes / 8),
                 lineWaitMs);
         Forwarder forwarder = new Forwarder(
-                vertx, tls, file::get, files, new Forwarder.Limits(mostReads, -1), links, leases::closeBefore);
+                vertx,
+                tls,
+                file::get,
+                files,
+                new Forwarder.Limits(mostReads, -1, (int) Math.min(MOST_OVERFLOW_BYTES, heapBytes / 8)),
+                links,
+                leases::closeBefore);
         loops.next().runOnContext(now -> vertx.setPeriodic(LeaseWatches.STEP_MS, timer -> leases.step()));
 
         Address bulk = Address.parse(requireNonNull(config.listen().bulk()));

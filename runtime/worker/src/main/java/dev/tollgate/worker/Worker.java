@@ -88,7 +88,7 @@ public final class Worker implements AutoCloseable {
                 tls,
                 file::get,
                 workshop,
-                new Forwarder.Limits(MOST_STREAMS, tls == null ? LOOPBACK_BUFFER_BYTES : -1));
+                new Forwarder.Limits(MOST_STREAMS, tls == null ? LOOPBACK_BUFFER_BYTES : -1, 0));
         loops.listenOn(
                 loop, Address.parse(Objects.requireNonNull(config.listen().bulk())), forwarder::listen);
         loop.runOnContext(ignored -> loops.vertx().setPeriodic(TICK_MS, timer -> workshop.advance(millicores)));

@@ -18,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,9 @@ public final class Forwarder {
      *
      * @param mostReads that it serves at once, which bounds its memory
      * @param sendBufferBytes for each of them, or -1 for the system's choice
+     * @param overflowBytes that all stalled reads together may hold beyond their own room
      */
-    public record Limits(int mostReads, int sendBufferBytes) {}
+    public record Limits(int mostReads, int sendBufferBytes, int overflowBytes) {}
 
     private final Vertx vertx;
     private final @Nullable Tls tls;
@@ -41,6 +43,7 @@ public final class Forwarder {
     private final Origin origin;
     private final Limits limits;
     private final Slots slots;
+    private final Semaphore overflow;
     private final Flows flows = new Flows();
     private final Neighbours neighbours;
     private final @Nullable SharedLinks links;
@@ -68,6 +71,7 @@ public final class Forwarder {
         this.origin = origin;
         this.limits = limits;
         slots = new Slots(limits.mostReads);
+        overflow = new Semaphore(limits.overflowBytes);
         neighbours = new Neighbours(vertx, tls, config, limits.mostReads);
     }
 
@@ -212,7 +216,7 @@ public final class Forwarder {
                                 + upstream.here().site() + ": " + fault.getMessage())));
     }
 
-    private static Future<Content> send(HttpClientRequest request, boolean mayUseSpare, Future<Void> unwanted) {
+    private Future<Content> send(HttpClientRequest request, boolean mayUseSpare, Future<Void> unwanted) {
         Future<Content> content = (request.getMethod().equals(HttpMethod.HEAD)
                         ? request.send()
                         : Receipts.promise(request))
@@ -225,11 +229,11 @@ public final class Forwarder {
         return content;
     }
 
-    private static Content content(HttpClientResponse response, boolean mayUseSpare) {
+    private Content content(HttpClientResponse response, boolean mayUseSpare) {
         Map<String, String> headers = new HashMap<>();
         for (String name : Content.HEADERS) {
             headers.computeIfAbsent(name, response::getHeader);
         }
-        return new Content(response.statusCode(), headers, new UpstreamBody(response, mayUseSpare));
+        return new Content(response.statusCode(), headers, new UpstreamBody(response, mayUseSpare, overflow));
     }
 }

@@ -10,6 +10,9 @@ import java.util.Map;
 
 /** Runs one link's {@link SpareScheduler} on the clock, for the reads of every event loop. */
 final class OutgoingLink implements Window.Pace {
+    /** How far a link may be ahead of its rate, as when a cut heals. */
+    private static final double BOUND_S = 0.2;
+
     /** It counts all bytes, and stops only spare ones. */
     final Window window = new Window(this);
 
@@ -27,6 +30,9 @@ final class OutgoingLink implements Window.Pace {
 
     /** What is reserved by queries that read nothing here, and so may be sending directly. Until it is known, all may be. */
     private double keptBackBytesPerS = Double.POSITIVE_INFINITY;
+
+    /** Of all queries, since any of them may begin to read. */
+    private volatile double floorsBytesPerS;
 
     OutgoingLink(String name, LinkRates rates, double spareUpTo, Context timers) {
         headroom = new Headroom(spareUpTo);
@@ -103,6 +109,13 @@ final class OutgoingLink implements Window.Pace {
         }
     }
 
+    /** Floors do not wait for this window, so spare has only what theirs leave of the link's bound. */
+    @Override
+    public double mostLimitedBytes(double roundTripS) {
+        double floors = floorsBytesPerS;
+        return BOUND_S * bytesPerS() - Window.sizeBytes(floors, BURST_S * floors, roundTripS);
+    }
+
     /** A flow that began after the cluster was asked may be missing from its figure. */
     private void countKeptBack() {
         LinkRates.Reserved all = rates.reserved(name);
@@ -112,6 +125,10 @@ final class OutgoingLink implements Window.Pace {
                     .mapToDouble(flow -> flow.floorBytesPerS)
                     .sum();
             keptBackBytesPerS = Math.max(0, all.bytesPerS() - own);
+            floorsBytesPerS = keptBackBytesPerS
+                    + openReads.keySet().stream()
+                            .mapToDouble(flow -> flow.floorBytesPerS)
+                            .sum();
         }
     }
 

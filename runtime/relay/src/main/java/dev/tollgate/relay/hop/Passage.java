@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * once, and goes with whichever comes first. One event loop uses it.
  *
  * <pre>
- * floor: room in the flow's Window                        -> FloorLine      -> write
+ * floor: room at the receiver, and in the flow's Window   -> FloorLine      -> write
  * spare: room at the receiver, and in the link's Window   -> SpareScheduler -> write
  * </pre>
  */
@@ -99,15 +99,14 @@ final class Passage {
             return;
         }
         if (own.onFloor == null && flow.hasFloor && !own.granted.get()) {
-            int bytes = roomIn(flowShare, Math.min(own.bytes, flow.pacer.chunkBytes()));
+            int bytes = roomIn(flowShare, floorLimitBytes(), Math.min(own.bytes, flow.pacer.chunkBytes()));
             if (bytes > 0) {
                 own.onFloor = own.new Place(bytes, true);
                 flow.floor.ask(own.onFloor, loop.owner());
             }
         }
         if (own.onSpare == null && link != null && claim != null && !own.granted.get()) {
-            int held = (int) Math.min(own.bytes, Math.max(0, receiver.limitBytes() - sentBytes));
-            int bytes = held > 0 ? roomIn(linkShare, held) : 0;
+            int bytes = roomIn(linkShare, receiver.limitBytes(), own.bytes);
             if (bytes > 0) {
                 own.onSpare = own.new Place(bytes, false);
                 link.ask(claim, own.onSpare);
@@ -115,8 +114,14 @@ final class Passage {
         }
     }
 
-    private int roomIn(Window.@Nullable Share share, int bytes) {
-        return share == null ? bytes : share.room(bytes, () -> loop.runOnContext(now -> joinLines()));
+    /** Only the receiver of a read that may use spare tells what it has taken. */
+    private long floorLimitBytes() {
+        return claim == null ? Long.MAX_VALUE : receiver.floorLimitBytes(flow.floorBytesPerS, flow.window.roundTripS());
+    }
+
+    private int roomIn(Window.@Nullable Share share, long limitBytes, int bytes) {
+        int held = (int) Math.min(bytes, Math.max(0, limitBytes - sentBytes));
+        return share == null || held == 0 ? held : share.room(held, () -> loop.runOnContext(now -> joinLines()));
     }
 
     private void leaveLines() {

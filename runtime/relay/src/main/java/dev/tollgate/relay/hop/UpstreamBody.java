@@ -8,6 +8,7 @@ import io.vertx.core.http.HttpClientResponse;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,9 @@ final class UpstreamBody implements Body {
     private final boolean mayUseSpare;
     private final int roomBytes;
     private final Queue<Buffer> pieces = new ArrayDeque<>();
+    private final Semaphore overflow;
+    private int borrowedBytes;
+    private boolean closed;
     private int queuedBytes;
     private long unheardBytes;
     private boolean paused;
@@ -36,7 +40,12 @@ final class UpstreamBody implements Body {
     private @Nullable Throwable broken;
     private boolean ended;
 
-    UpstreamBody(HttpClientResponse response, boolean mayUseSpare) {
+    /**
+     * When a fast read stalls, more than its room is on its way. That must not wait with the sender, to cross the link later in
+     * a burst, so the read borrows from {@code overflow}, which has a permit for each byte and serves all the node's reads.
+     */
+    UpstreamBody(HttpClientResponse response, boolean mayUseSpare, Semaphore overflow) {
+        this.overflow = overflow;
         this.mayUseSpare = mayUseSpare;
         roomBytes = mayUseSpare ? ReceiveWindow.ROOM_BYTES : Pump.MOST_CHUNK_BYTES;
         String length = response.getHeader("Content-Length");
@@ -55,11 +64,27 @@ final class UpstreamBody implements Body {
         pieces.add(piece);
         queuedBytes += piece.length();
         unheardBytes -= piece.length();
-        if (queuedBytes > roomBytes && unheardBytes > LAST_BYTES) {
+        if (queuedBytes > roomBytes && unheardBytes > LAST_BYTES && !tryBorrow()) {
             paused = true;
             response.pause();
         }
         give();
+    }
+
+    private boolean tryBorrow() {
+        int lacking = queuedBytes - roomBytes - borrowedBytes;
+        if (closed || !overflow.tryAcquire(lacking)) {
+            return false;
+        }
+        borrowedBytes += lacking;
+        return true;
+    }
+
+    private void repayAllBut(int neededBytes) {
+        if (borrowedBytes > neededBytes) {
+            overflow.release(borrowedBytes - neededBytes);
+            borrowedBytes = neededBytes;
+        }
     }
 
     private void fail(Throwable fault) {
@@ -87,6 +112,7 @@ final class UpstreamBody implements Body {
             return;
         }
         Buffer chunk = join();
+        repayAllBut(Math.max(0, queuedBytes - roomBytes));
         if (mayUseSpare && broken == null) {
             receipts.countTaken(chunk.length());
         }
@@ -109,6 +135,8 @@ final class UpstreamBody implements Body {
 
     @Override
     public void close() {
+        closed = true;
+        repayAllBut(0);
         if (!ended && broken == null) {
             fail(new IOException("the read was stopped"));
             response.request().connection().close();

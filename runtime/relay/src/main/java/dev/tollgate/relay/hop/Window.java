@@ -20,8 +20,11 @@ final class Window {
     /** A first receipt that takes longer has met a fault. */
     private static final double LONGEST_ROUND_TRIP_S = 1;
 
+    /** A place among the bytes that have been sent. {@code limitedBytes} counts only those that had to wait for room. */
+    private record Mark(long bytes, long limitedBytes) {}
+
     /** It takes the flow's bytes from {@code start} to {@code end}, and its read's up to {@code readEnd}. */
-    private record Write(long start, long end, long readEnd, double atS) {}
+    private record Write(Mark start, Mark end, long readEnd, double atS) {}
 
     /** What holds the bytes to their rate. */
     interface Pace {
@@ -39,12 +42,17 @@ final class Window {
         default double burstBytes() {
             return Math.max(LEAST_BURST_BYTES, BURST_S * bytesPerS());
         }
+
+        /** Of the bytes that wait for room, no more may be unconfirmed, though the rate then be missed. */
+        default double mostLimitedBytes(double roundTripS) {
+            return Double.POSITIVE_INFINITY;
+        }
     }
 
     private final Pace pacer;
     private final Set<Share> waiting = new LinkedHashSet<>();
-    private long sentBytes;
-    private long confirmedBytes;
+    private Mark sent = new Mark(0, 0);
+    private Mark confirmed = sent;
     private double quickestReceiptS = Double.POSITIVE_INFINITY;
 
     Window(Pace pacer) {
@@ -77,7 +85,7 @@ final class Window {
                 if (room(bytes) < bytes) {
                     return false;
                 }
-                send(bytes, nowS);
+                add(bytes, bytes, nowS);
                 return true;
             }
         }
@@ -85,10 +93,15 @@ final class Window {
         /** Counts bytes that go whether or not there is room. */
         void send(int bytes, double nowS) {
             synchronized (Window.this) {
-                readBytes += bytes;
-                unheard.add(new Write(sentBytes, sentBytes + bytes, readBytes, nowS));
-                sentBytes += bytes;
+                add(bytes, 0, nowS);
             }
+        }
+
+        private void add(int bytes, int limitedBytes, double nowS) {
+            Mark end = new Mark(sent.bytes + bytes, sent.limitedBytes + limitedBytes);
+            readBytes += bytes;
+            unheard.add(new Write(sent, end, readBytes, nowS));
+            sent = end;
         }
 
         /** The read sends bytes that its receipts count, and this window does not. */
@@ -117,9 +130,13 @@ final class Window {
 
         private int room(int bytes) {
             Write oldest = unheard.peek();
-            long from = oldest == null ? confirmedBytes : Math.min(confirmedBytes, oldest.start);
-            int part = (int) Math.min(bytes, pacer.burstBytes() / 2);
-            return sentBytes + part - from <= sizeBytes() ? part : oldest == null ? PROBE_BYTES : 0;
+            Mark from = oldest == null || confirmed.bytes < oldest.start.bytes ? confirmed : oldest.start;
+            double mostLimitedBytes = pacer.mostLimitedBytes(roundTripS());
+            int part = (int) Math.min(bytes, Math.min(pacer.burstBytes() / 2, stepOf(mostLimitedBytes)));
+            boolean fits = part > 0
+                    && sent.bytes + part - from.bytes <= sizeBytes()
+                    && sent.limitedBytes + part - from.limitedBytes <= mostLimitedBytes;
+            return fits ? part : oldest == null ? PROBE_BYTES : 0;
         }
 
         private boolean tryWake() {
@@ -131,18 +148,27 @@ final class Window {
         }
     }
 
+    /** Small, so that nearly all of the limit can be used, but not so small that headers fill a slow link. */
+    private static double stepOf(double limitBytes) {
+        return Math.min(limitBytes / 2, Math.max(1 << 10, limitBytes / 16));
+    }
+
     private void confirm(Write write, double nowS) {
         quickestReceiptS = Math.min(quickestReceiptS, nowS - write.atS);
-        if (write.end > confirmedBytes) {
+        if (write.end.bytes > confirmed.bytes) {
             // If they were held up, they have only just crossed, and no second burst may follow them.
-            pacer.countFrom(nowS - roundTripS(), sentBytes - confirmedBytes);
-            confirmedBytes = write.end;
+            pacer.countFrom(nowS - roundTripS(), sent.bytes - confirmed.bytes);
+            confirmed = write.end;
         }
     }
 
     /** One burst. A long link needs more to carry its rate: what it holds, and some for late receipts. */
+    static double sizeBytes(double bytesPerS, double burstBytes, double roundTripS) {
+        return Math.max(burstBytes, bytesPerS * roundTripS + burstBytes / 2);
+    }
+
     private double sizeBytes() {
-        return Math.max(pacer.burstBytes(), pacer.bytesPerS() * roundTripS() + pacer.burstBytes() / 2);
+        return sizeBytes(pacer.bytesPerS(), pacer.burstBytes(), roundTripS());
     }
 
     /** The least that has been seen, since the others include waits in the buffers. */

@@ -1,7 +1,7 @@
 package dev.tollgate.relay.link;
 
 /**
- * How far one read may go on spare. Bytes that the receiver has no room for would wait in the sender's socket, already
+ * How far one read may go. Bytes that the receiver has no room for would wait in the sender's socket, already
  * paced, and cross the link at once when the reader resumes. So only a read that is moving fast may go past that room.
  */
 public final class ReceiveWindow {
@@ -13,6 +13,9 @@ public final class ReceiveWindow {
 
     /** What the two relays add to the round trip. */
     private static final double HANDLING_S = 0.005;
+
+    /** A floor keeps its rate while a round trip takes this much longer than the least. */
+    private static final double LATE_S = 0.05;
 
     private long takenBytes;
     private long limitBytes = ROOM_BYTES;
@@ -30,5 +33,10 @@ public final class ReceiveWindow {
     /** Counted from the read's first byte. It never falls. */
     public long limitBytes() {
         return limitBytes;
+    }
+
+    /** A floor has its rate from the start, so it may always fill the link. The receiver tells what it takes only in steps. */
+    public long floorLimitBytes(double floorBytesPerS, double roundTripS) {
+        return Math.max(limitBytes, (long) (takenBytes + ROOM_BYTES / 4.0 + floorBytesPerS * (roundTripS + LATE_S)));
     }
 }

@@ -10,6 +10,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.HttpMethod;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Timeout;
@@ -20,6 +21,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class UpstreamBodyTest {
     private static final int HEALTHY_BYTES = 4 << 20;
 
+    private final Semaphore overflow = new Semaphore(0);
     private final Vertx vertx = Vertx.vertx();
     private final Context loop = vertx.getOrCreateContext();
     private final HttpClient client =
@@ -54,9 +56,29 @@ class UpstreamBodyTest {
         assertThat(bytes).isEqualTo(HEALTHY_BYTES);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whatAStalledReadBorrowsIsGivenBack(boolean resumes) throws Exception {
+        int lentBytes = 1 << 20;
+        overflow.release(lentBytes);
+        Body stalled = open(HEALTHY_BYTES);
+        while (overflow.availablePermits() > UpstreamBody.MOST_PIECE_BYTES) {
+            Thread.sleep(10);
+        }
+        if (resumes) {
+            while (onLoop(() -> stalled.next(Pump.MOST_CHUNK_BYTES)).length() > 0) {}
+        } else {
+            onLoop(() -> {
+                stalled.close();
+                return Future.succeededFuture();
+            });
+        }
+        assertThat(overflow.availablePermits()).isEqualTo(lentBytes);
+    }
+
     private Body open(int bytes) {
         return onLoop(() -> client.request(HttpMethod.GET, port, "127.0.0.1", "/" + bytes)
-                .compose(request -> request.send().map(response -> new UpstreamBody(response, false))));
+                .compose(request -> request.send().map(response -> new UpstreamBody(response, false, overflow))));
     }
 
     private <T> T onLoop(Supplier<Future<T>> step) {
