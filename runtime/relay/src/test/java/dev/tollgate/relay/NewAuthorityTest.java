@@ -2,7 +2,6 @@ package dev.tollgate.relay;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.InputStream;
 import java.io.RandomAccessFile;
@@ -18,7 +17,6 @@ class NewAuthorityTest {
     private static final int BYTES = 200_000_000;
 
     @Test
-    @KnownBug("KN52")
     void aReadOutlastsTheReplacementOfTheAuthority(@TempDir Path root, @TempDir Path next) throws Exception {
         Path data = Files.createDirectory(root.resolve("data"));
         try (RandomAccessFile file = new RandomAccessFile(data.resolve("file").toFile(), "rw")) {

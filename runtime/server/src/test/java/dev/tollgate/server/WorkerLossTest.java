@@ -32,7 +32,7 @@ class WorkerLossTest {
             SiteHealth health = new SiteHealth(agent, null, () -> null);
             try (EventLoops worker = new EventLoops()) {
                 String address = Ports.freeAddress();
-                new Mesh<Note>(worker, null, Note.class, (call, from) -> from.send(new Note.Heartbeat(0, 0)))
+                new Mesh<Note>(worker, null, Note.class, (call, from) -> from.send(new Note.Heartbeat(0, 0, null)))
                         .listen(Address.parse(address));
                 NodeConfig.Peer peer = new NodeConfig.Peer("w", Role.WORKER, "a", "c", address, null, null);
                 NodeConfig.Listen unused = new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:1", null);

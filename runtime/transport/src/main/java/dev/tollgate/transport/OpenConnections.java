@@ -39,6 +39,7 @@ public final class OpenConnections {
 
     private final Tls tls;
     private final Map<SSLEngine, Open> open = new ConcurrentHashMap<>();
+    private volatile long closedAtMs = Long.MIN_VALUE;
 
     OpenConnections(Tls tls) {
         this.tls = tls;
@@ -66,6 +67,12 @@ public final class OpenConnections {
         open.remove(engine);
     }
 
+    /** It is {@link Long#MAX_VALUE} if no connection has ever been unwelcome. */
+    public long millisSinceItClosedOne() {
+        long atMs = closedAtMs;
+        return atMs == Long.MIN_VALUE ? Long.MAX_VALUE : Monotonic.millis() - atMs;
+    }
+
     /** Thousands may share their ends, and each verdict verifies a signature. */
     void closeUnwelcome() {
         Map<Ends, Boolean> verdicts = new HashMap<>();
@@ -79,6 +86,7 @@ public final class OpenConnections {
     private void close(SSLEngine engine) {
         Open connection = open.remove(engine);
         if (connection != null) {
+            closedAtMs = Monotonic.millis();
             connection.close.run();
         }
     }

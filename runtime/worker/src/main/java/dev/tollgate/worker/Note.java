@@ -18,14 +18,30 @@ public sealed interface Note {
      * A worker's sign of life.
      *
      * @param clockMs its own monotonic clock
+     * @param processId differs after a restart. It is null if the worker takes no {@link Rejoin}: without TLS, or in 0.4.0.
      */
-    record Heartbeat(long clockMs, long millicores) implements Note {}
+    record Heartbeat(
+            long clockMs, long millicores, @Nullable Long processId) implements Note {}
 
     /** From whoever runs queries, the driver: asks for a heartbeat. */
     record Hello() implements Note {}
 
-    /** From the driver. The work stops when the worker's own clock reaches the deadline. */
-    record Start(Job job, long deadlineMs) implements Note {}
+    /**
+     * From the driver. The work stops when the worker's own clock reaches the deadline.
+     *
+     * @param mayRejoin unless it is true, the work also stops as soon as the connection closes
+     */
+    record Start(Job job, long deadlineMs, @Nullable Boolean mayRejoin) implements Note {}
+
+    /**
+     * From the driver, on a new connection. Removing an authority closes those that began under it.
+     *
+     * @param heard how many of this worker's notes about the job have reached the driver
+     */
+    record Rejoin(Job job, long deadlineMs, int heard) implements Note {
+        /** After this long without a connection, each end takes the other for lost. */
+        public static final long WITHIN_MS = 10_000;
+    }
 
     /** From the driver, after a renewal of the lease. */
     record Extend(String job, long deadlineMs) implements Note {}

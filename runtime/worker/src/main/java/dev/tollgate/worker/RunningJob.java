@@ -20,13 +20,13 @@ final class RunningJob {
     private record Work(Job.Task task, @Nullable Source output) {}
 
     private final Job job;
-    private final Connection<Note> driver;
+    private final DriverLink driver;
     private final Forwarder forwarder;
     private final long startMs = Monotonic.millis();
     private final List<Source> reads = new ArrayList<>();
     private final List<Work> works = new ArrayList<>();
     private final Map<Integer, Digest.Running> received = new HashMap<>();
-    private final Map<String, Source> unclaimed = new HashMap<>();
+    private final Map<String, Source> sources = new HashMap<>();
     private final List<Body> bodies = new ArrayList<>();
     private final Promise<Void> stopped = Promise.promise();
     private long deadlineMs;
@@ -35,7 +35,7 @@ final class RunningJob {
     private boolean worked;
     private boolean over;
 
-    RunningJob(Job job, long deadlineMs, Connection<Note> driver, Forwarder forwarder) {
+    RunningJob(Job job, long deadlineMs, DriverLink driver, Forwarder forwarder) {
         this.job = job;
         this.deadlineMs = deadlineMs;
         this.driver = driver;
@@ -43,14 +43,18 @@ final class RunningJob {
     }
 
     void begin() {
-        job.reads().forEach(stream -> reads.add(source(stream)));
+        job.reads().forEach(stream -> reads.add(newSource(stream)));
         for (Job.Task task : job.tasks()) {
-            works.add(new Work(task, task.output() == null ? null : source(task.output())));
+            works.add(new Work(task, task.output() == null ? null : newSource(task.output())));
             if (task.input() != null) {
                 receive(task.input());
             }
         }
         job.results().forEach(this::receive);
+    }
+
+    void rejoin(Connection<Note> successor, int heard) {
+        driver.rejoin(successor, heard);
     }
 
     void extend(long laterMs) {
@@ -61,7 +65,7 @@ final class RunningJob {
 
     /** Stops the job if its lease or its driver is gone. Once false, it stays so. */
     boolean mayRun() {
-        if (driver.closed() || Monotonic.millis() >= deadlineMs) {
+        if (driver.isGone() || Monotonic.millis() >= deadlineMs) {
             fail("the lease was not renewed in time");
         }
         return !over;
@@ -95,10 +99,9 @@ final class RunningJob {
         }
     }
 
-    /** The stream with that path, which is given out once. */
     @Nullable
-    Source claim(String path) {
-        return unclaimed.remove(path);
+    Source source(String path) {
+        return sources.get(path);
     }
 
     void stop() {
@@ -107,6 +110,7 @@ final class RunningJob {
         List<Body> open = List.copyOf(bodies);
         bodies.clear();
         open.forEach(Body::close);
+        sources.values().forEach(Source::stop);
     }
 
     private String path(Job.Stream stream) {
@@ -154,11 +158,10 @@ final class RunningJob {
         return digest == null ? 0 : (double) digest.bytes() / input.bytes();
     }
 
-    private Source source(Job.Stream stream) {
+    private Source newSource(Job.Stream stream) {
         Source source = new Source(
                 job.key(), stream, digest -> tell(new Note.Sent(job.key(), stream.id(), digest)), () -> fail(BROKEN));
-        unclaimed.put(path(stream), source);
-        bodies.add(source);
+        sources.put(path(stream), source);
         return source;
     }
 

@@ -1,6 +1,7 @@
 package dev.tollgate.worker;
 
 import dev.tollgate.relay.hop.Body;
+import dev.tollgate.transport.Monotonic;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
 import io.vertx.core.buffer.Buffer;
@@ -12,7 +13,12 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The sending end of a stream. It makes up the bytes, and gives them out as they are released and asked for. */
-final class Source implements Body {
+final class Source {
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /** A reader whose connection was closed for its certificates comes back for the rest. */
+    private static final long AWAIT_READER_MS = 30_000;
+
     private static final int CHUNK_BYTES = 16 << 10;
     /** A small stream still flows all along, so that the work at its end can keep pace. */
     private static final int FEWEST_CHUNKS = 8;
@@ -31,8 +37,8 @@ final class Source implements Body {
     private final Runnable broken;
     private final Digest.Running digest = new Digest.Running();
     private long released;
-    private boolean closed;
-    private @Nullable Promise<Buffer> wanted;
+    private long giveUpAtMs = NEVER;
+    private @Nullable Reader reader;
 
     Source(String job, Job.Stream stream, Consumer<Digest> sent, Runnable broken) {
         this.sent = sent;
@@ -48,51 +54,84 @@ final class Source implements Body {
     /** Lets this fraction of the stream go, counted from its start. */
     void release(double fraction) {
         released = fraction >= 1 ? bytes : (long) (bytes * fraction);
-        give();
-    }
-
-    @Override
-    public Future<Buffer> next(int unusedBytes) {
-        if (finished()) {
-            return Future.succeededFuture(Buffer.buffer());
+        if (reader != null) {
+            reader.give();
         }
-        Promise<Buffer> next = Promise.promise();
-        wanted = next;
-        give();
-        return next.future();
-    }
-
-    @Override
-    public void close() {
-        if (!closed && !finished()) {
-            closed = true;
+        if (Monotonic.millis() >= giveUpAtMs) {
             broken.run();
+        }
+    }
+
+    /** Takes the place of any earlier reader. Null for a position that the stream has not reached. */
+    @Nullable
+    Body readFrom(long position) {
+        if (position > digest.bytes()) {
+            return null;
+        }
+        stop();
+        giveUpAtMs = NEVER;
+        reader = new Reader(position);
+        return reader;
+    }
+
+    void stop() {
+        if (reader != null) {
+            reader.close();
+        }
+    }
+
+    private final class Reader implements Body {
+        private long position;
+        private boolean closed;
+        private @Nullable Promise<Buffer> wanted;
+
+        Reader(long position) {
+            this.position = position;
+        }
+
+        @Override
+        public Future<Buffer> next(int unusedBytes) {
+            if (position == bytes) {
+                return Future.succeededFuture(Buffer.buffer());
+            }
+            Promise<Buffer> next = Promise.promise();
+            wanted = next;
             give();
+            return next.future();
         }
-    }
 
-    private boolean finished() {
-        return digest.bytes() == bytes;
-    }
+        @Override
+        public void close() {
+            if (!closed && position < bytes) {
+                closed = true;
+                giveUpAtMs = Monotonic.millis() + AWAIT_READER_MS;
+                give();
+            }
+        }
 
-    private void give() {
-        Promise<Buffer> taker = wanted;
-        int size = (int) Math.min(CHUNK_BYTES, released - digest.bytes());
-        long least = Math.max(1, Math.min(CHUNK_BYTES, bytes / FEWEST_CHUNKS));
-        if (taker == null || (!closed && size < least && released < bytes)) {
-            return;
+        private void give() {
+            Promise<Buffer> taker = wanted;
+            int size = (int) Math.min(CHUNK_BYTES, released - position);
+            long least = Math.max(1, Math.min(CHUNK_BYTES, bytes / FEWEST_CHUNKS));
+            if (taker == null || (!closed && size < least && released < bytes)) {
+                return;
+            }
+            wanted = null;
+            if (closed) {
+                taker.fail(new IOException("the job has stopped"));
+                return;
+            }
+            int from = Math.floorMod(offset + position, CYCLE_BYTES);
+            byte[] chunk = Arrays.copyOfRange(NOISE, from, from + size);
+            position += size;
+            if (position > digest.bytes()) {
+                int repeated = size - (int) (position - digest.bytes());
+                digest.add(repeated == 0 ? chunk : Arrays.copyOfRange(chunk, repeated, size));
+                if (position == bytes) {
+                    sent.accept(digest.digest());
+                }
+            }
+            taker.complete(Buffer.buffer(chunk));
         }
-        wanted = null;
-        if (closed) {
-            taker.fail(new IOException("the job has stopped"));
-            return;
-        }
-        int from = Math.floorMod(offset + digest.bytes(), CYCLE_BYTES);
-        byte[] chunk = Arrays.copyOfRange(NOISE, from, from + size);
-        digest.add(chunk);
-        if (finished()) {
-            sent.accept(digest.digest());
-        }
-        taker.complete(Buffer.buffer(chunk));
     }
 }

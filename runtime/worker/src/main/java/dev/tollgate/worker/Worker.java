@@ -14,11 +14,13 @@ import dev.tollgate.transport.Watched;
 import io.vertx.core.Context;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,7 @@ public final class Worker implements AutoCloseable {
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private volatile long calledAtMs = Long.MIN_VALUE;
     private long millicores;
+    private @Nullable Long processId;
     private boolean warnedOfStray;
 
     private Worker() {}
@@ -71,6 +74,7 @@ public final class Worker implements AutoCloseable {
         Tls tls = config.security() == null ? null : new Tls(config.security());
         if (tls != null) {
             stopSteps.push(tls::close);
+            processId = new SecureRandom().nextLong();
             // A worker's file lists only the peers that it dials, so those that give it orders are known by name.
             Pattern commanders = Pattern.compile("driver|" + Pattern.quote(config.site()) + "-agent-[0-9]+");
             file.follow(changed -> tls.expectCallers(changed.peers(), commanders));
@@ -124,9 +128,15 @@ public final class Worker implements AutoCloseable {
             millicores = call.millicores();
         }
         if (note instanceof Note.RollCall || note instanceof Note.Hello) {
-            from.send(new Note.Heartbeat(Monotonic.millis(), millicores));
+            from.send(new Note.Heartbeat(Monotonic.millis(), millicores, processId));
         } else if (note instanceof Note.Start start) {
-            workshop.start(start.job(), start.deadlineMs(), from, forwarder);
+            workshop.start(
+                    start.job(),
+                    start.deadlineMs(),
+                    new DriverLink(from, Boolean.TRUE.equals(start.mayRejoin())),
+                    forwarder);
+        } else if (note instanceof Note.Rejoin rejoin) {
+            workshop.rejoin(rejoin, from, forwarder);
         } else if (note instanceof Note.Extend extend) {
             workshop.extend(extend.job(), extend.deadlineMs());
         } else if (note instanceof Note.Stop stop) {

@@ -1,5 +1,6 @@
 package dev.tollgate.worker;
 
+import dev.tollgate.relay.hop.Body;
 import dev.tollgate.relay.hop.Content;
 import dev.tollgate.relay.hop.Forwarder;
 import dev.tollgate.relay.hop.Origin;
@@ -13,22 +14,39 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A worker's jobs. If they want more cores than it stands for, all of them slow down alike. */
 final class Workshop implements Origin {
     /** A read can overtake the order that announces its stream. */
     private static final long EARLY_STREAM_MS = 5000;
 
-    private record Early(String path, Promise<Content> answer, long giveUpAtMs) {}
+    private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-");
+
+    private record Early(Read read, Promise<Content> answer, long giveUpAtMs) {}
 
     private final Map<String, RunningJob> jobs = new HashMap<>();
     private final List<Early> early = new ArrayList<>();
 
-    void start(Job job, long deadlineMs, Connection<Note> driver, Forwarder forwarder) {
+    void start(Job job, long deadlineMs, DriverLink driver, Forwarder forwarder) {
         RunningJob running = new RunningJob(job, deadlineMs, driver, forwarder);
         if (jobs.putIfAbsent(job.key(), running) == null && running.mayRun()) {
             running.begin();
             early.removeIf(this::handOver);
+        }
+    }
+
+    /** A job of which the driver has heard nothing may never have come. Any other that is unknown has ended. */
+    void rejoin(Note.Rejoin order, Connection<Note> driver, Forwarder forwarder) {
+        RunningJob running = jobs.get(order.job().key());
+        if (running != null) {
+            running.rejoin(driver, order.heard());
+            running.extend(order.deadlineMs());
+        } else if (order.heard() == 0) {
+            start(order.job(), order.deadlineMs(), new DriverLink(driver, true), forwarder);
+        } else {
+            driver.send(new Note.Failed(order.job().key(), "the job ended while its driver was away"));
         }
     }
 
@@ -48,7 +66,7 @@ final class Workshop implements Origin {
 
     @Override
     public Future<Content> open(Read read) {
-        Early asked = new Early(read.path(), Promise.promise(), Monotonic.millis() + EARLY_STREAM_MS);
+        Early asked = new Early(read, Promise.promise(), Monotonic.millis() + EARLY_STREAM_MS);
         if (!handOver(asked)) {
             early.add(asked);
         }
@@ -65,13 +83,31 @@ final class Workshop implements Origin {
     }
 
     private boolean handOver(Early asked) {
-        RunningJob job = jobs.get(RunningJob.jobOf(asked.path));
-        Source source = job == null || !job.mayRun() ? null : job.claim(asked.path);
+        RunningJob job = jobs.get(RunningJob.jobOf(asked.read.path()));
+        Source source = job == null || !job.mayRun() ? null : job.source(asked.read.path());
         if (source == null) {
             return false;
         }
-        asked.answer.complete(new Content(200, Map.of("Content-Length", Long.toString(source.bytes())), source));
+        answer(asked, source);
         return true;
+    }
+
+    /** A range is always the rest of a stream, and a stream has one version. */
+    private static void answer(Early asked, Source source) {
+        Matcher range = RANGE.matcher(asked.read.headers().getOrDefault("Range", ""));
+        boolean resumes = range.lookingAt();
+        long from = resumes ? Long.parseLong(range.group(1)) : 0;
+        Body body = source.readFrom(from);
+        if (body == null) {
+            asked.answer.fail(new ReadRefusal(416, "The stream has not come so far."));
+            return;
+        }
+        Map<String, String> headers =
+                new HashMap<>(Map.of("ETag", "\"1\"", "Content-Length", Long.toString(source.bytes() - from)));
+        if (resumes) {
+            headers.put("Content-Range", "bytes " + from + "-" + (source.bytes() - 1) + "/" + source.bytes());
+        }
+        asked.answer.complete(new Content(resumes ? 206 : 200, headers, body));
     }
 
     private static boolean gaveUp(Early stream) {

@@ -1,6 +1,7 @@
 package dev.tollgate.relay.hop;
 
 import dev.tollgate.transport.Address;
+import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
 import io.vertx.core.Future;
@@ -14,6 +15,7 @@ import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.RequestOptions;
 import io.vertx.core.net.HostAndPort;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -27,6 +29,13 @@ import org.jspecify.annotations.Nullable;
 public final class Forwarder {
     private static final String ROUTE_HEADER = "Tollgate-Route";
     private static final int MOST_HEADER_BYTES = 64 << 10;
+    private static final int MOST_REPEATS = 8;
+
+    /** How long a sender may refuse this node before a read that is under way is given up. */
+    private static final long RESUME_PATIENCE_MS = 3000;
+
+    /** The same before an answer has begun. It is shorter, since each request of a revoked node waits as long. */
+    private static final long REPEAT_PATIENCE_MS = 500;
 
     /**
      * What differs between a relay and a worker.
@@ -46,6 +55,7 @@ public final class Forwarder {
     private final Semaphore overflow;
     private final Flows flows = new Flows();
     private final Neighbours neighbours;
+    private final Closures closures;
     private final @Nullable SharedLinks links;
     private final ToDoubleFunction<LineQuestion> lines;
 
@@ -73,6 +83,7 @@ public final class Forwarder {
         slots = new Slots(limits.mostReads);
         overflow = new Semaphore(limits.overflowBytes);
         neighbours = new Neighbours(vertx, tls, config, limits.mostReads);
+        closures = new Closures(vertx, tls, neighbours);
     }
 
     /** Only other nodes call this port: off loopback they must show a certificate. */
@@ -103,6 +114,9 @@ public final class Forwarder {
                                 usd -> LineQuestion.answer(request.response(), usd),
                                 fault -> ReadRefusal.send(fault, request.response()));
             } else if (request.method().equals(HttpMethod.OPTIONS)) {
+                if (report == null) {
+                    closures.tell(request.response());
+                }
                 request.response().setStatusCode(204).end();
             } else {
                 forward(request, routeOf(request));
@@ -198,22 +212,55 @@ public final class Forwarder {
             return origin.open(read);
         }
         ReadRoute upstream = read.route().upstream();
-        RequestOptions options = new RequestOptions()
-                .setMethod(read.headOnly() ? HttpMethod.HEAD : HttpMethod.GET)
-                .setURI(read.path())
-                .putHeader(ROUTE_HEADER, upstream.encode());
-        read.headers().forEach(options::putHeader);
-        boolean mayUseSpare = upstream.rank() != null && !read.headOnly();
-        if (links != null && mayUseSpare) {
-            links.fetching(upstream, options, neighbours, unwanted);
-        }
-        return neighbours
-                .request(upstream.here().site(), upstream.here().node(), options)
-                .compose(request -> send(request, mayUseSpare, unwanted))
+        Fetch fetch = new Fetch(upstream, unwanted);
+        return fetch.ask(read)
+                .map(content -> ResumingBody.of(
+                        content,
+                        read,
+                        rest -> fetch.askAgain(rest, RESUME_PATIENCE_MS, new IOException("the connection broke"))))
                 .recover(fault -> Future.failedFuture(new ReadRefusal(
                         502,
                         config.get().site() + " cannot read from "
                                 + upstream.here().site() + ": " + fault.getMessage())));
+    }
+
+    /** One read's requests to the stop before. There are several if {@link Closures} explain a break. */
+    private final class Fetch {
+        private final ReadRoute upstream;
+        private final Future<Void> unwanted;
+        private long askedAtMs;
+        private int repeats;
+
+        Fetch(ReadRoute upstream, Future<Void> unwanted) {
+            this.upstream = upstream;
+            this.unwanted = unwanted;
+        }
+
+        Future<Content> ask(Read read) {
+            askedAtMs = Monotonic.millis();
+            RequestOptions options = new RequestOptions()
+                    .setMethod(read.headOnly() ? HttpMethod.HEAD : HttpMethod.GET)
+                    .setURI(read.path())
+                    .putHeader(ROUTE_HEADER, upstream.afterFaults(repeats).encode());
+            read.headers().forEach(options::putHeader);
+            boolean mayUseSpare = upstream.rank() != null && !read.headOnly();
+            if (links != null && mayUseSpare) {
+                links.fetching(upstream, options, neighbours, unwanted);
+            }
+            return neighbours
+                    .request(upstream.here().site(), upstream.here().node(), options)
+                    .compose(request -> send(request, mayUseSpare, unwanted)
+                            .recover(fault -> askAgain(read, REPEAT_PATIENCE_MS, fault)));
+        }
+
+        Future<Content> askAgain(Read read, long patienceMs, Throwable fault) {
+            if (unwanted.isComplete() || repeats == MOST_REPEATS) {
+                return Future.failedFuture(fault);
+            }
+            repeats++;
+            return closures.explain(upstream.here(), askedAtMs, patienceMs)
+                    .compose(explained -> explained && !unwanted.isComplete() ? ask(read) : Future.failedFuture(fault));
+        }
     }
 
     private Future<Content> send(HttpClientRequest request, boolean mayUseSpare, Future<Void> unwanted) {

@@ -34,6 +34,12 @@ public record Read(ReadRoute route, String path, Map<String, String> headers, bo
         return new Read(route, path, headers, request.method().equals(HttpMethod.HEAD));
     }
 
+    /** In place of its own range and conditions, which that version has met. */
+    Read ofVersion(String etag, String range) {
+        Read plain = new Read(route, path, Map.of("If-Match", etag, "Range", range), headOnly);
+        return headers.containsKey(ONE_COPY) ? plain.ofOneCopy() : plain;
+    }
+
     public Read ofOneCopy() {
         Map<String, String> more = new HashMap<>(headers);
         more.put(ONE_COPY, "1");

@@ -66,6 +66,13 @@ public record ReadRoute(
         return new ReadRoute(flow, tenant, rank, other, stops, at);
     }
 
+    /** For a request that is made again, so that the bytes which were lost may be sent again. */
+    ReadRoute afterFaults(int more) {
+        return tally == null || more == 0
+                ? this
+                : tallied(new Tally(tally.id, Math.max(tally.faults, tally.faults + more)));
+    }
+
     public List<String> sites() {
         return stops.stream().map(Stop::site).toList();
     }

@@ -133,11 +133,11 @@ public final class Driver implements Runner, AutoCloseable {
 
     private void hear(Note note, Connection<Note> from) {
         if (note instanceof Note.Heartbeat heartbeat) {
-            pool.hear(heartbeat, from);
+            pool.hear(heartbeat, from, worker -> runs.values().forEach(run -> run.rejoin(worker)));
         } else if (note instanceof Note.Progress progress) {
             Run run = runs.get(progress.job());
             if (run != null) {
-                run.hear(progress);
+                run.hear(progress, from);
             }
         }
     }

@@ -4,10 +4,13 @@ import dev.tollgate.model.Actual;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.worker.Note;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.UUID;
@@ -32,6 +35,7 @@ final class Run {
     private final WorkAssignment assignment;
     private final Receipts receipts;
     private final Scorecard scorecard;
+    private final Map<WorkerConnection, Integer> notesHeard = new HashMap<>();
     private long deadlineMs;
     private int handsDone;
     private boolean ended;
@@ -65,7 +69,19 @@ final class Run {
         }
         deadlineMs = leaseEndMs();
         assignment.forEachJob(
-                key, (worker, job) -> worker.connection.send(new Note.Start(job, worker.onItsClock(deadlineMs))));
+                key,
+                (worker, job) ->
+                        worker.connection.send(new Note.Start(job, worker.onItsClock(deadlineMs), worker.mayRejoin())));
+    }
+
+    /** The worker is back on a new connection, and any note on the old one may have been lost. */
+    void rejoin(WorkerConnection back) {
+        assignment.forEachJob(key, (worker, job) -> {
+            if (worker.equals(back) && !ended) {
+                worker.connection.send(
+                        new Note.Rejoin(job, worker.onItsClock(deadlineMs), notesHeard.getOrDefault(worker, 0)));
+            }
+        });
     }
 
     /** Notices a lost worker, and passes a renewal on. */
@@ -83,7 +99,17 @@ final class Run {
         }
     }
 
-    void hear(Note.Progress progress) {
+    /** A note on a connection that has been replaced comes again on its successor. */
+    void hear(Note.Progress progress, Connection<Note> from) {
+        for (WorkerConnection worker : assignment.hands()) {
+            if (worker.connection.equals(from)) {
+                notesHeard.merge(worker, 1, Integer::sum);
+                judge(progress);
+            }
+        }
+    }
+
+    private void judge(Note.Progress progress) {
         Receipts.Fault fault = null;
         if (progress instanceof Note.Sent sent) {
             fault = receipts.note(sent);
@@ -136,7 +162,7 @@ final class Run {
             return false;
         }
         ended = true;
-        assignment.hands().forEach(worker -> worker.connection.send(new Note.Stop(key)));
+        assignment.hands().forEach(worker -> worker.stop(key));
         assignment.release();
         double durationS = line.query().durationS();
         scorecard.moved(placement, whole ? durationS : Math.min(durationS, elapsedS()), receipts);
@@ -144,7 +170,7 @@ final class Run {
     }
 
     private boolean lostAWorker() {
-        return assignment.hands().stream().anyMatch(worker -> worker.connection.closed());
+        return assignment.hands().stream().anyMatch(WorkerConnection::isLost);
     }
 
     private long leaseEndMs() {

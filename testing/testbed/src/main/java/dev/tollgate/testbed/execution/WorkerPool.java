@@ -11,12 +11,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 
 /** The driver's connections to all the workers. */
 final class WorkerPool {
     private final List<ClusterFile.Node> workers;
     private final Mesh<Note> mesh;
     private final Map<String, WorkerConnection> hands = new HashMap<>();
+    private final Map<String, Connection<Note>> greeted = new HashMap<>();
 
     WorkerPool(List<ClusterFile.Node> workers, Mesh<Note> mesh) {
         this.workers = workers;
@@ -27,19 +29,27 @@ final class WorkerPool {
     void greet() {
         for (ClusterFile.Node worker : workers) {
             URI url = URI.create(worker.url());
-            Connection<Note> connection = mesh.to(url.getHost() + ":" + (url.getPort() + 1));
             WorkerConnection known = hands.get(worker.name());
-            if (known == null || !known.connection.equals(connection)) {
+            Connection<Note> connection = known != null && !known.connection.closed()
+                    ? known.connection
+                    : mesh.to(url.getHost() + ":" + (url.getPort() + 1));
+            greeted.put(worker.name(), connection);
+            if (known == null || known.isLost()) {
                 hands.put(worker.name(), new WorkerConnection(worker.name(), worker.site(), connection));
             }
             connection.send(new Note.Hello());
         }
     }
 
-    void hear(Note.Heartbeat heartbeat, Connection<Note> from) {
-        hands.values().stream()
-                .filter(member -> member.connection.equals(from))
-                .forEach(member -> member.hear(heartbeat));
+    /** Tells {@code rejoined} of a worker that is back on a new connection. */
+    void hear(Note.Heartbeat heartbeat, Connection<Note> from, Consumer<WorkerConnection> rejoined) {
+        for (WorkerConnection hand : hands.values()) {
+            if (hand.connection.equals(from)) {
+                hand.hear(heartbeat);
+            } else if (from.equals(greeted.get(hand.name)) && hand.tryRejoin(from, heartbeat)) {
+                rejoined.accept(hand);
+            }
+        }
     }
 
     long usableCount() {

@@ -2,6 +2,7 @@ package dev.tollgate.testbed.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.deploy.Authority;
 import dev.tollgate.deploy.Hosts;
 import dev.tollgate.deploy.Kit;
 import dev.tollgate.deploy.Seat;
@@ -18,12 +19,16 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -102,13 +107,74 @@ class DeployedWorkersTest {
         }
     }
 
+    /** The query's streams last far longer than the nodes need to see new files. */
+    @Test
+    @Timeout(180)
+    void aRunningQueryOutlastsTheRemovalOfTheAuthorityThatItBeganUnder(@TempDir Path kit) throws Exception {
+        seatWorkers(kit);
+        Authority.Identity next = Authority.create().identity();
+        Files.writeString(kit.resolve("authority.pem"), next.certificate(), StandardOpenOption.APPEND);
+        startCounted(kit);
+
+        try (Driver driver = new Driver(Floor.in(kit, null), 0)) {
+            CompletableFuture<?> work =
+                    driver.run(Chain.query(10, 25, 1), Chain.PLACEMENT, () -> Duration.ofSeconds(60), () -> false);
+            Files.writeString(kit.resolve("authority.key"), next.key());
+            Thread.sleep(3000); // Each step meets streams that have moved some bytes.
+            seatWorkers(kit);
+            Thread.sleep(3000);
+            Files.writeString(kit.resolve("authority.pem"), next.certificate());
+            seatWorkers(kit);
+
+            work.join();
+            assertThat(driver.figures().bytesMoved()).isEqualTo(Chain.BYTES);
+            assertThat(driver.figures().passed()).isTrue();
+        }
+    }
+
+    @Test
+    @Timeout(120)
+    void aWorkerThatRestartsIsNotTakenForOneThatLostItsConnection(@TempDir Path kit) throws Exception {
+        List<Path> files = startCounted(kit);
+        try (Driver driver = new Driver(Floor.in(kit, null), 0)) {
+            CompletableFuture<?> work =
+                    driver.run(Chain.query(10, 600, 600), Chain.PLACEMENT, () -> Duration.ofHours(1), () -> false);
+            for (int index = 0; index < files.size(); index++) {
+                workers.get(index).close();
+                workers.set(index, Worker.start(files.get(index)));
+            }
+
+            assertThat(work)
+                    .failsWithin(Duration.ofSeconds(60))
+                    .withThrowableThat()
+                    .withMessageContaining("a worker was lost");
+        }
+    }
+
+    /** Returns the workers' files, once those of c know their cores. */
+    private List<Path> startCounted(Path kit) throws Exception {
+        seatWorkers(kit);
+        List<Path> files;
+        try (Stream<Path> all = Files.walk(kit.resolve("hosts"))) {
+            files = all.filter(file -> file.toString().matches(".*-worker-[0-9]+[.]json"))
+                    .toList();
+        }
+        for (Path file : files) {
+            workers.add(Worker.start(file));
+        }
+        try (Tls tls = tlsOf(kit, "127.0.2.3/c-agent-1")) {
+            Chain.callRoll(ConfigFile.read(kit.resolve("hosts/127.0.2.3/c-agent-1.json")), tls);
+        }
+        return files;
+    }
+
     private static List<Seat> seatWorkers(Path kit) throws Exception {
         Hosts hosts = new Hosts(
                 Map.of("a", List.of("127.0.2.1"), "b", List.of("127.0.2.2"), "c", List.of("127.0.2.3")),
                 Map.of(),
                 null);
-        return Kit.write(
-                        kit, new Kit.Order(Chain.TOPOLOGY, hosts, Founding.DEFAULT, 6, Ports.freeRange(12), null, null))
+        Integer port = Files.exists(kit.resolve("authority.pem")) ? null : Ports.freeRange(12);
+        return Kit.write(kit, new Kit.Order(Chain.TOPOLOGY, hosts, Founding.DEFAULT, 6, port, null, null))
                 .toStart()
                 .stream()
                 .filter(seat -> seat.member().carriesData())
