@@ -1,6 +1,6 @@
 # KN52. Replacing the authority breaks running reads
 
-Status: open
+Status: fixed
 
 The authority is replaced by the steps in docs/security.md. At the last one, workers' running streams fail, and relays' reads must resume.
 
@@ -8,6 +8,11 @@ The authority is replaced by the steps in docs/security.md. At the last one, wor
 
 **Cause.** That step closes every connection that began with an old certificate, which came with [W8](bug-W8-connections-outlive-a-revocation.md)'s fix. Only mesh connections are replaced before it.
 
-**Right.** Running work goes on. TLS cannot give an open connection a new certificate, so each stop would have to resume its reads on a new one. That is the cure for [NEW122](bug-NEW122-burst-on-a-long-link.md) too. It was not built.
+**Fix.** After a break, a stop asks its sender whether it has just closed a connection for its certificates (`Closures`). If either end has, it asks for the rest with `Range` and `If-Match` (`ResumingBody`). Any other break fails the read as before.
+A worker's stream can be read again from a position. The driver rejoins its jobs on a new connection to the same process, and gets the notes that it missed.
 
-**Expected failure.** `NewAuthorityTest`.
+**Set aside,** by argument. To keep an old connection because its peer has a new certificate would also keep that of whoever stole the old key.
+
+**Cost,** only with TLS. A broken read is reported a round trip later, up to 3 s if the sender refuses, or about 5 s if it is silent. A dead worker or driver is noticed after 10 s, not at once. Both ends must run this release: there is a new header, a new note and two optional fields.
+
+**Test.** `NewAuthorityTest` was the expected failure. `DeployedWorkersTest.aRunningQueryOutlastsTheRemovalOfTheAuthorityThatItBeganUnder` takes the steps in a kit, and failed without the fix.

@@ -9,6 +9,9 @@ It does not grow with the length of the cut, and the query then sends nothing fo
 
 **Cause.** A sender learns of a cut no sooner than a round trip after it. All that it sent meanwhile crosses when the link heals.
 
+**Mended in part.** Spare and floors each filled a window of their own, up to 0.4 s of a link at 160 ms. Spare now has only what the floors' windows leave of the link's 0.2 s. Five cases of `OutgoingLinkTest` failed without that.
+So the link's bound is passed only by floors alone: above 150 ms, when they take more than 0.2 / (round trip + 0.05) of the link. The cost is spare on long links: an idle one of 300 ms is filled to two thirds.
+
 **Why it stays.** A window of one burst would end it. But a flow carries at most one window in each round trip, so at 160 ms a fast one would never get more than 62% of the rate that it
 reserved, cut or no cut, and its query would outlast its declared time. No window gives both.
 
