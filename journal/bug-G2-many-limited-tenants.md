@@ -34,4 +34,7 @@ Nor can the query be refused at once instead. Its tenant uses nothing, so `over_
 **The 429s,** by reading. A node sheds queries once it has had more open at a cell than that answers in a second, as [the manual](../docs/performance.md#overload) says. Queries that wait for a recall are open for longer, so they reach that sooner.
 A 429 decides nothing. Another model accepted that they are no bug. They are not unavoidable: such queries could have a bound of their own for each tenant.
 
+**The half second breaks no promise,** by a model's reading of the promises about time. A decision is due within 2 s of the end of `max_wait_s`. This wait ends at most 0.75 s after the query arrived, so it runs within `max_wait_s` where there is one.
+Only a query that exceeds a whole limit is promised a refusal at once. The median and p99 in the manual are measured figures of another workload, and no bounds. The wait is what makes a final `over_quota` true, so refusing sooner would bring back J18.
+
 **Expected failure,** for the half second: `LateNewsTest.aRefusalAtAQuotaWaitsOnlyUntilEveryCellHasSpoken`. Gossip now says how new it is, so the fixed wait could go at level 4. That was not tried, since it is only speed.

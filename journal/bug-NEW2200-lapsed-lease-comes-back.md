@@ -9,15 +9,15 @@ An admission was also lost if more than four lines were in doubt in one checkpoi
 
 **Fix, for the loss.** The readings can differ in an admission only after a lease has come on to a share that one of them has no room on, and a loan has then lapsed. From then on, a refused admission starts a search.
 The replica applies the log again beside further readings, in up to 32 rounds that each fit in memory. That covers every reading of eight lines, or of five in a large ledger. Beyond that it is a sample of up to 255, spread over how many lines are stale.
-If none takes the admission and some were not tried, the replica [stops](../docs/upgrades.md#an-admission-in-doubt) before it answers or takes a checkpoint. So does one that had to take a checkpoint early.
+If none takes the admission and some were not tried, the replica [stops](../docs/upgrades.md#an-admission-in-doubt) before it answers or takes a checkpoint. So does one that had to take a checkpoint early, or has dropped a reading for a refusal that the old leader may have shared.
 
 **Cost.** A search holds up that replica for as long as 32 restarts at most. An admission that the old leader also refused, in a race with the lapse, can stop a replica needlessly, and then every upgraded replica of the cell. No format changes.
 
 **What is left.**
 
 - Where several readings take the whole log, the replica picks one. A lapsed lease can be held again. If a later admission showed that some lease had ended, a kept one can be ended too.
-- A replica forgets the doubt if it takes a checkpoint early and then restarts, all under a leader of 0.4.0. That takes 2 million records or damage on its disk. A later lapse can then still cost it an admission, unless another replica overrules it.
-- A reading is dropped when it refuses a record that the replica takes. If the old leader refused that record too, in a race, the right reading is gone, and a later admission can be lost. This and the last were found by reading, and not shown.
+- A replica forgets the doubt if it takes a checkpoint early and then restarts, all under a leader of 0.4.0. That takes 2 million records or damage on its disk. A later lapse can then still cost it an admission, unless another replica overrules it. That was found by reading, and not shown.
+- A replacement that the old leader refused, since its lease had just lapsed, can be taken by the upgraded replica.
 
 **Tried,** by reading and argument.
 

@@ -51,6 +51,9 @@ public final class OtherReadings {
     /** From then on no leader runs 0.4.0, and the replicas compare their ledgers. */
     private boolean isCountedAnew;
 
+    /** A reading that lost by refusing a record may still be right, since the old leader may have lost a race with the lapse. */
+    private boolean anyHasLost;
+
     private @Nullable String admissionInDoubt;
     private List<Entry> latest = List.of();
 
@@ -93,7 +96,7 @@ public final class OtherReadings {
 
     /** If so, what no round takes was refused by the old leader too. */
     public boolean roundsCoverAll() {
-        return lines != null && lines.areAllAmongFirst(rounds() * perRound);
+        return lines != null && !anyHasLost && lines.areAllAmongFirst(rounds() * perRound);
     }
 
     /** Takes that round's readings in place of the present ones. They need the log from the checkpoint on. */
@@ -119,6 +122,7 @@ public final class OtherReadings {
         mostUncounted.forEach((quota, amount) -> mayRestOtherLeases |= own.leastLeftOfShare(quota) < amount);
         mayHoldOtherLeases |= mayRestOtherLeases && latest.stream().anyMatch(OtherReadings::endsATerm);
         entries += latest.size();
+        dropRefuted(applied.outcomes());
         if (othersArePossible && mayHoldOtherLeases) {
             admissionInDoubt = firstRefusedAdmission(applied.outcomes());
         }
@@ -152,7 +156,14 @@ public final class OtherReadings {
 
     /** Drops those that refused a record of the latest batch which had these outcomes at the replica. */
     public void dropRefuted(List<Outcome> outcomes) {
-        readings.removeIf(reading -> compare(reading.outcomes, outcomes) < 0);
+        if (readings.removeIf(reading -> compare(reading.outcomes, outcomes) < 0)) {
+            noteLoser();
+        }
+    }
+
+    private void noteLoser() {
+        anyHasLost = true;
+        othersArePossible = true;
     }
 
     /** Null if the replica's own ledger stands, and otherwise the snapshot to apply the log to again. */
@@ -165,8 +176,9 @@ public final class OtherReadings {
         if (best == null || compare(best.outcomes, outcomes) == 0) {
             return null;
         }
+        noteLoser();
         readings.remove(best);
-        readings.removeIf(reading -> compare(reading.outcomes, best.outcomes) < 0);
+        dropRefuted(best.outcomes);
         return best.from;
     }
 

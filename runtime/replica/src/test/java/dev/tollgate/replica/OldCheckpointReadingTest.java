@@ -104,11 +104,7 @@ class OldCheckpointReadingTest implements Consensus.Listener {
         try (var claim = data.claim()) {
             logALapseAmong(20, 10, true);
             var checkpointed = new Checkpoints(data).latestPosition();
-            try (Consensus upgraded = start()) {
-                TestCell.awaitTrue(() -> fault != null || upgraded.leadingTerm() != Consensus.NOT_LEADING);
-                assertThat(fault).hasMessageContaining("The log admits");
-                assertThat(upgraded.leadingTerm()).isEqualTo(Consensus.NOT_LEADING);
-            }
+            assertStops();
             assertThat(new Checkpoints(data).latestPosition()).isEqualTo(checkpointed);
             assertThatThrownBy(this::start).hasMessageContaining("admission-given-up");
 
@@ -121,17 +117,44 @@ class OldCheckpointReadingTest implements Consensus.Listener {
         assertThat(fault).isNull();
     }
 
+    /** Here the right reading refuses a record that the checkpoint's own takes, and so seems to be wrong. */
+    @Test
+    void aReplacementThatLostARaceWithTheLapseCostsNoLaterAdmission() throws Exception {
+        data = new DataFolder(root.resolve("data"), Identity.of(CHARTER, "b"));
+        try (var claim = data.claim()) {
+            try (Consensus old = found()) {
+                replace("first", false);
+                replace("second", true);
+                checkpoint();
+                admit("further", "t", 22, null);
+                apply(new Entry.TermOver(0, Long.MAX_VALUE));
+                assertThat(apply(admission("late", "t", 22, "further"))
+                                .outcomes()
+                                .get(0))
+                        .isInstanceOf(Outcome.Refused.class);
+                admit("rest", "other", SITE_CORES - 24, null);
+            }
+            CheckpointForgery.dropStaleShares(data);
+            assertStops();
+        }
+    }
+
+    private void assertStops() throws Exception {
+        try (Consensus upgraded = start()) {
+            TestCell.awaitTrue(() -> fault != null || upgraded.leadingTerm() != Consensus.NOT_LEADING);
+            assertThat(fault).hasMessageContaining("The log admits");
+            assertThat(upgraded.leadingTerm()).isEqualTo(Consensus.NOT_LEADING);
+        }
+    }
+
     /**
      * In each line a query of 1 core has replaced one of a half. Returns the number of events.
      *
      * @param lineByLine the lines then end, with a lapse after each, so that the log shows which were stale, and not only how many
      */
     private long logALapseAmong(int lines, int staleLines, boolean lineByLine) throws Exception {
-        data.redeem(Files.createFile(root.resolve("ticket")));
         long events;
-        try (Consensus old = lead()) {
-            apply(new Entry.Lent(QUOTA, 1, 100_000));
-            apply(new Entry.OpenShares(CHARTER.version(), List.of(QUOTA)));
+        try (Consensus old = found()) {
             for (int line = 0; line < lines; line++) {
                 boolean stale = line < staleLines;
                 admit("old" + line, "t", 0.5, null);
@@ -168,11 +191,8 @@ class OldCheckpointReadingTest implements Consensus.Listener {
     private void restartAfterALapse(int staleLines, int further, boolean lapses, int rest) throws Exception {
         data = new DataFolder(root.resolve("data"), Identity.of(CHARTER, "b"));
         try (var claim = data.claim()) {
-            data.redeem(Files.createFile(root.resolve("ticket")));
             long events;
-            try (Consensus old = lead()) {
-                apply(new Entry.Lent(QUOTA, 1, 100_000));
-                apply(new Entry.OpenShares(CHARTER.version(), List.of(QUOTA)));
+            try (Consensus old = found()) {
                 replace("first", staleLines > 1);
                 replace("second", staleLines > 0);
                 checkpoint();
@@ -216,6 +236,14 @@ class OldCheckpointReadingTest implements Consensus.Listener {
         });
     }
 
+    private Consensus found() throws Exception {
+        data.redeem(Files.createFile(root.resolve("ticket")));
+        lead();
+        apply(new Entry.Lent(QUOTA, 1, 100_000));
+        apply(new Entry.OpenShares(CHARTER.version(), List.of(QUOTA)));
+        return consensus;
+    }
+
     private Consensus start() throws Exception {
         NodeConfig config = new NodeConfig(
                 "r",
@@ -248,7 +276,7 @@ class OldCheckpointReadingTest implements Consensus.Listener {
         return consensus;
     }
 
-    private Snapshot.HeldLease admit(String id, String tenant, double cores, String replaces) throws Exception {
+    private static Entry.Admit admission(String id, String tenant, double cores, String replaces) {
         Query query = Query.of(id, 10, List.of(Input.of(List.of("s1"), 1, cores)))
                 .withTenant(tenant)
                 .withReplaces(replaces);
@@ -256,7 +284,11 @@ class OldCheckpointReadingTest implements Consensus.Listener {
                 List.of(new Placement.Part(0, 1, "s1", List.of("s1"), List.of("s1"))),
                 new Placement.Reserved(Map.of("s1", Math.round(cores * 1000)), Map.of()),
                 0);
-        Applied result = apply(new Entry.Admit(query, new Decision.Admission(id, placement, 0, 1)));
+        return new Entry.Admit(query, new Decision.Admission(id, placement, 0, 1));
+    }
+
+    private Snapshot.HeldLease admit(String id, String tenant, double cores, String replaces) throws Exception {
+        Applied result = apply(admission(id, tenant, cores, replaces));
         assertThat(result.outcomes().get(0)).isInstanceOf(Outcome.Found.class);
         return result.held().get(0);
     }
@@ -281,7 +313,7 @@ class OldCheckpointReadingTest implements Consensus.Listener {
 
     @Override
     public void failed(Throwable cause) {
-        fault = cause;
+        fault = fault == null ? cause : fault;
     }
 
     @Override
