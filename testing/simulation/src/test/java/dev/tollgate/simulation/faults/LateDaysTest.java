@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.within;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.usage.Account;
+import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Event;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
@@ -20,6 +23,7 @@ import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.World;
+import dev.tollgate.testing.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -116,6 +120,38 @@ class LateDaysTest {
                     .as("admission %d", place)
                     .isCloseTo(times.get(place), within(1, ChronoUnit.MINUTES));
         }
+    }
+
+    @Test
+    @KnownBug("NEW2483")
+    void aLeaseDoesNotCountForAnOutageThatOutlastsIt() {
+        Regions regions = new Regions();
+        World world = regions.stage.world;
+        ReplicaGroup cell = world.group(NA);
+        Event.Amend topology = new Event.Amend(
+                1, Instant.ofEpochMilli(world.wallMs()), regions.estate().charter());
+        Meter meter = new Meter(Meter.Mark.START, topology, key -> new Account(), earlier -> null);
+        regions.stage.watch(new Watcher() {
+            @Override
+            public void recorded(int home, Event event) {
+                if (home == NA) {
+                    meter.add(event);
+                }
+            }
+        });
+        String id = regions.admit(regions.pinned(NA, "na1", 1).withLeaseS(30));
+        cell.leader().crash();
+        world.moveDateOn(Duration.ofDays(7));
+        cell.restore();
+        cell.elect(0, 0);
+        regions.stage.runFor(10);
+        regions.complete(id);
+
+        assertThat(meter.accounts().values())
+                .as("the core-hours of one core with a lease of 30 s")
+                .extracting(account -> account.coreHours)
+                .isNotEmpty()
+                .allSatisfy(coreHours -> assertThat(coreHours).isLessThan(1));
     }
 
     @Test
