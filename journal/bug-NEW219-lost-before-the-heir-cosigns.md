@@ -18,4 +18,7 @@ To free the room would overbook the site in the first run, so it cannot in the s
 Nor can the move be refused: both cells answer when it is ordered, and some message of any protocol is the last before the loss.
 The one way out is to keep a loan only once another cell has logged that it is kept. That changes the protocol for every fence, and would end running queries whenever that cell is away too. It was not built, for a window of a round trip that a second fence mends.
 
+**Checked.** Another model rejected this as a proof that no fix exists, since it covers only today's protocol. The borrower could stop renewing a kept loan on a moved resource after one term, unless the heir has granted one.
+The heir could then free the room after that term and the longest lease. That needs a feature level and a Spin model, and is left to try.
+
 **Expected failure.** `CosignersTest.theRoomComesBackIfBothAreLostAsSoonAsTheHeirHasTheMove`.

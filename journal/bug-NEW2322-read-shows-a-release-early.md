@@ -7,7 +7,7 @@ It is the rest of [KN39](bug-KN39-borrower-lost-after-a-release.md), found by a 
 **Cause.** Only a request that arrived before the release waited for the owners.
 
 **Fix.** `EndedPins` goes by the committed release, and every answer about that ID waits.
-The limits are as before: it does not wait for a silent owner, for over 1.5 s, or across a change of leader.
+The limits are as before: it does not wait for a silent owner, for over 1.5 s, or across a change of leader. That is [NEW2484](bug-NEW2484-new-leader-shows-a-pinned-release.md).
 
 **Test.** `LostPartiesTest.theRoomComesBackIfItsBorrowerIsLostJustAfterAnotherRequestHasShownTheRelease`.
 

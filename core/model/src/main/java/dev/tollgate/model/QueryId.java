@@ -1,5 +1,7 @@
 package dev.tollgate.model;
 
+import java.nio.charset.StandardCharsets;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** The form of a query's ID: a key, then optionally {@code @SITE}, or {@code @SITE:N} to name cell N as its home. */
@@ -48,6 +50,15 @@ public final class QueryId {
     public static String tagged(String id, String tag) {
         int at = id.indexOf('@');
         return at < 0 ? id + tag : id.substring(0, at) + tag + id.substring(at);
+    }
+
+    /** An ID with that key and ending. A key that is too long keeps its beginning, and ends in a digest of the whole. */
+    public static String fitted(String key, String ending) {
+        if (key.length() <= MAX_KEY) {
+            return key + ending;
+        }
+        String digest = "=" + UUID.nameUUIDFromBytes(key.getBytes(StandardCharsets.UTF_8));
+        return key.substring(0, MAX_KEY - digest.length()) + digest + ending;
     }
 
     private static boolean isWord(String id, int start, int end, int longest) {

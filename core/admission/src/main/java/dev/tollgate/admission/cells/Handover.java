@@ -83,7 +83,7 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
         Custody.Closing closing = closing(number);
         return resource().isBudget()
                 && ledger.estate().has(Capability.DATED_BUDGET_MOVES)
-                && state() == State.DRAINING
+                && (state() == State.DRAINING || state() == State.OUTWAITING)
                 && closing != null
                 && closing.billedUntilMs() == null;
     }

@@ -10,6 +10,7 @@ import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replay.ReplaySummary;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,9 +35,6 @@ class DefaultPolicyTest {
 
     @Test
     void cellsThatRaceForTheLastRoomDoNotCallEachOtherUnreachable() {
-        Workload storm = Workload.of("storm", 2).withSeconds(1810);
-        ReplayOptions options =
-                ReplayOptions.of(Policies.named(Policies.DEFAULT)).withCells(12);
         List<String> refusedForAnEarlierPlacement = new ArrayList<>();
         ReplayObserver observer = new ReplayObserver() {
             @Override
@@ -48,9 +46,33 @@ class DefaultPolicyTest {
             }
         };
 
-        assertThat(Replay.run(storm.topology(), storm, options, observer).reasons())
-                .containsOnlyKeys("congested", "no_capacity");
+        assertThat(replayARace(observer).reasons()).containsOnlyKeys("congested", "no_capacity");
         assertThat(refusedForAnEarlierPlacement).isEmpty();
+    }
+
+    @Test
+    @KnownBug("NEW2487")
+    void aQueryThatKeepsLosingRacesIsDecidedWithinTwoSeconds() {
+        List<Double> lateWaitsS = new ArrayList<>();
+        ReplayObserver observer = new ReplayObserver() {
+            @Override
+            public void decided(TraceLine line, Decision decision, double atS) {
+                if (atS - line.atS() > 2) {
+                    lateWaitsS.add(atS - line.atS());
+                }
+            }
+        };
+
+        replayARace(observer);
+
+        assertThat(lateWaitsS).isEmpty();
+    }
+
+    private static ReplaySummary replayARace(ReplayObserver observer) {
+        Workload storm = Workload.of("storm", 2).withSeconds(1810);
+        ReplayOptions options =
+                ReplayOptions.of(Policies.named(Policies.DEFAULT)).withCells(12);
+        return Replay.run(storm.topology(), storm, options, observer);
     }
 
     private static ReplaySummary replay(Workload workload, String policy) {

@@ -12,6 +12,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -199,6 +200,26 @@ class LostPartiesTest {
         regions.stage.runFor(0.1);
 
         regions.ask(id, repeats ? new Request.Complete(id, null) : new Request.Get(id));
+        regions.stage.world.group(EU).stop();
+        regions.stage.runFor(200);
+
+        assertThat(regions.fits(regions.pinned(AP, "ap1", 320)))
+                .as("the room is back")
+                .isTrue();
+    }
+
+    @Test
+    @KnownBug("NEW2484")
+    void theRoomComesBackIfItsBorrowerIsLostJustAfterANewLeaderHasShownTheRelease() {
+        String id = regions.admit(regions.pinned(EU, "ap1", 320).withLeaseS(86_400));
+        regions.stage.runFor(10);
+        regions.cutOff(AP);
+        regions.stage.scheduler.after(Scheduler.micros(0.3), regions.stage.world.network()::heal);
+        regions.stage.world.group(EU).leader().request(new Request.Complete(id, null), unheard -> {});
+        regions.stage.runFor(0.1);
+        regions.stage.world.group(EU).elect(0, 0);
+
+        regions.complete(id);
         regions.stage.world.group(EU).stop();
         regions.stage.runFor(200);
 

@@ -12,6 +12,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -37,6 +38,22 @@ class MovedBudgetsTest {
         }
 
         assertThat(regions.fits(regions.costing(AP, 5))).isTrue();
+    }
+
+    @Test
+    void itRenewsAfterItsOwnersFenceThoughABorrowerWithBillsIsLost() {
+        regions.move(EU, List.of(), TENANT, null);
+        regions.passADay();
+        regions.admit(regions.costing(NA, 7));
+        regions.loseAndFence(EU);
+        regions.move(AP, List.of(), TENANT, null);
+        regions.stage.world.group(NA).stop();
+        regions.stage.runFor(100);
+        assertThat(regions.fits(regions.costing(AP, 5))).isFalse();
+
+        regions.passADay();
+
+        assertThat(regions.reasonFor(regions.costing(AP, 5))).isEqualTo("admitted");
     }
 
     @ParameterizedTest

@@ -8,6 +8,7 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryId;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.replay.ReplaySummary;
 import java.io.Closeable;
@@ -23,6 +24,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +50,7 @@ public final class HistoryImport implements Closeable {
         }
     }
 
-    private static final Pattern NUMBERED_CELL = Pattern.compile("(@[^@:]+):(\\d+)$");
+    private static final Pattern NUMBERED_CELL = Pattern.compile("([^@]+)(@[^@:]+):(\\d+)");
 
     private final Estate estate;
     private final ReplayLag lag;
@@ -230,12 +232,15 @@ public final class HistoryImport implements Closeable {
             return ids;
         }
         String suffix = estate.suffixOf(estate.homeOf(ids.get(0)));
-        return ids.stream().map(id -> id.replace('@', '=') + suffix).toList();
+        return ids.stream()
+                .map(id -> QueryId.fitted(id.replace('@', '='), suffix))
+                .toList();
     }
 
     /** A replay founds its cells anew, so an ID's number of a cell moves before its site: {@code q@b:1} becomes {@code q=1@b}. */
     private static String withoutCell(String id) {
-        return NUMBERED_CELL.matcher(id).replaceFirst("=$2$1");
+        Matcher parts = NUMBERED_CELL.matcher(id);
+        return parts.matches() ? QueryId.fitted(parts.group(1) + "=" + parts.group(3), parts.group(2)) : id;
     }
 
     private static double secondsBetween(Instant start, Instant end) {

@@ -114,6 +114,19 @@ class HistoryImportTest {
     }
 
     @Test
+    void theLongestIdsThatNumberTheirCellsStayValidAndDistinct() throws IOException {
+        String key = "team:" + "k".repeat(195);
+        assertThat(trace(
+                        reject(0, query(key + "@a:1", "t", 1)),
+                        reject(1, query(key + "@a:2", "t", 1)),
+                        reject(2, query(key + "@a", "t", 1))))
+                .extracting(line -> line.query().id())
+                .hasSize(3)
+                .doesNotHaveDuplicates()
+                .allMatch(id -> id.startsWith("team:") && id.endsWith("@a"));
+    }
+
+    @Test
     void aRefusedQueryThatHadNoWaitMayStillBeGivenADefault() throws IOException {
         assertThat(trace(reject(0, query("q", "t", 1))).get(0).query().maxWaitS())
                 .isZero();
