@@ -164,6 +164,11 @@ final class LeaseManager {
         return requireNonNullElse(history.peek(id), UNKNOWN);
     }
 
+    boolean hasExpired(String id) {
+        Decided decided = history.find(id);
+        return decided != null && decided.ending() == Lease.State.EXPIRED;
+    }
+
     private Outcome renew(String id) {
         levelTwo.renewedOrCompleted(id);
         Leases.Held held = live(id);

@@ -124,7 +124,7 @@ public final class OtherReadings {
         entries += latest.size();
         dropRefuted(applied.outcomes());
         if (othersArePossible && mayHoldOtherLeases) {
-            admissionInDoubt = firstRefusedAdmission(applied.outcomes());
+            admissionInDoubt = firstDoubtfulRefusal(own, applied.outcomes());
         }
         // The reading in which all lines are stale is the last whose count comes to agree.
         boolean allAgree = readings.isEmpty() && lines != null && !(othersArePossible && mayRestOtherLeases);
@@ -140,9 +140,9 @@ public final class OtherReadings {
         return entry instanceof Entry.TermOver || entry instanceof Entry.WrittenOff;
     }
 
-    private @Nullable String firstRefusedAdmission(List<Outcome> outcomes) {
+    private @Nullable String firstDoubtfulRefusal(Ledger own, List<Outcome> outcomes) {
         for (int at = 0; at < outcomes.size(); at++) {
-            if (latest.get(at) instanceof Entry.Admit admit && outcomes.get(at) instanceof Outcome.Refused) {
+            if (latest.get(at) instanceof Entry.Admit admit && own.mayOweRefusalToALapse(admit, outcomes.get(at))) {
                 return admit.query().id();
             }
         }

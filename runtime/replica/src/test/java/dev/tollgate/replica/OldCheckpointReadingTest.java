@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The cell has a standing share of 50 cores of a quota. In each of two lines, a query of 12 has replaced one of 8. A checkpoint
@@ -136,6 +137,40 @@ class OldCheckpointReadingTest implements Consensus.Listener {
             }
             CheckpointForgery.dropStaleShares(data);
             assertStops();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cancelled", "completed", "overpaid"})
+    void aReplacementThatEveryReadingRefusesStopsNobody(String race) throws Exception {
+        data = new DataFolder(root.resolve("data"), Identity.of(CHARTER, "b"));
+        try (var claim = data.claim()) {
+            try (Consensus old = found()) {
+                for (int line = 0; line < 10; line++) {
+                    admit("old" + line, "t", 1, null);
+                    admit("line" + line, "t", 2, "old" + line);
+                }
+                checkpoint();
+                admit("busy", "t", 29.5, null);
+                apply(new Entry.TermOver(0, Long.MAX_VALUE));
+                admit("small", "other", 1, null);
+                Entry.Admit resize = admission("large", "other", 2, "small");
+                switch (race) {
+                    case "cancelled" -> apply(new Entry.Cancel("small"));
+                    case "completed" -> apply(new Entry.Complete("small", null));
+                    default ->
+                        resize = new Entry.Admit(
+                                resize.query(), resize.decision(), resize.guaranteed(), null, 1L, null, null, null);
+                }
+                assertThat(apply(resize).outcomes().get(0)).isInstanceOf(Outcome.Refused.class);
+            }
+            CheckpointForgery.dropStaleShares(data);
+
+            try (Consensus upgraded = start()) {
+                TestCell.awaitTrue(() -> fault != null || upgraded.leadingTerm() != Consensus.NOT_LEADING);
+                assertThat(fault).isNull();
+                assertThat(upgraded.history().find("small")).isNotNull();
+            }
         }
     }
 
