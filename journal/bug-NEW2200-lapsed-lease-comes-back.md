@@ -11,6 +11,8 @@ An admission was also lost if more than four lines were in doubt in one checkpoi
 The replica applies the log again beside further readings, in up to 32 rounds that each fit in memory. That covers every reading of eight lines, or of five in a large ledger. Beyond that it is a sample of up to 255, spread over how many lines are stale.
 If none takes the admission and some were not tried, the replica [stops](../docs/upgrades.md#an-admission-in-doubt) before it answers or takes a checkpoint. So does one that had to take a checkpoint early, or has dropped a reading for a refusal that the old leader may have shared.
 
+**What failed.** The first version kept the shares' low marks in the ledger, and the simulation's restored twin rightly differed. Each batch now reports its own.
+
 **Cost.** A search holds up that replica for as long as 32 restarts at most. An admission that the old leader also refused, in a race with an expiry or a loss of room, can stop a replica needlessly, and then every upgraded replica of the cell. No format changes.
 
 **What is left.**

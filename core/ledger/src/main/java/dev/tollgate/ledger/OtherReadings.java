@@ -119,7 +119,9 @@ public final class OtherReadings {
         if (lines == null && !othersArePossible) {
             return;
         }
-        mostUncounted.forEach((quota, amount) -> mayRestOtherLeases |= own.leastLeftOfShare(quota) < amount);
+        applied.leastLeftOfShares()
+                .forEach((quota, left) ->
+                        mayRestOtherLeases |= mostUncounted.containsKey(quota) && left < mostUncounted.get(quota));
         mayHoldOtherLeases |= mayRestOtherLeases && latest.stream().anyMatch(OtherReadings::endsATerm);
         entries += latest.size();
         dropRefuted(applied.outcomes());

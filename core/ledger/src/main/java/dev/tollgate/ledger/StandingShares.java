@@ -16,7 +16,7 @@ final class StandingShares {
     /** By borrowed quota, what the leases on its standing share hold. */
     private final Map<Integer, Long> used = new HashMap<>();
 
-    /** By quota, the least that a lease has left free as it came on to the share, since the snapshot. It decides nothing. */
+    /** For {@link Applied#leastLeftOfShares}. It is empty between batches. */
     private final Map<Integer, Long> leastLeft = new HashMap<>();
 
     StandingShares(Snapshot snapshot, Accounts accounts) {
@@ -79,8 +79,10 @@ final class StandingShares {
         return loans.terms().share(quota).open() - (used.getOrDefault(quota, 0L) - inherited.amountOf(quota));
     }
 
-    long leastLeftOf(int quota) {
-        return leastLeft.getOrDefault(quota, Long.MAX_VALUE);
+    Map<Integer, Long> takeLeastLeft() {
+        Map<Integer, Long> taken = Map.copyOf(leastLeft);
+        leastLeft.clear();
+        return taken;
     }
 
     /** A lease that has just shrunk another rests on the same shares, even those that have been closed since. */
