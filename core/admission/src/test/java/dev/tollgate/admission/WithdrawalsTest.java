@@ -9,6 +9,7 @@ import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,35 @@ class WithdrawalsTest {
         cell.runUntil(21);
 
         assertThat(Holder.of(cell.history.find("job").query())).isEqualTo("b");
+    }
+
+    @Test
+    void aBriefResumeDoesNotHideOneThatIsStillOpen() {
+        cell.submit(0, query("busy"), 20);
+        cell.runUntil(1);
+        poll("a", 0);
+        cell.leader.request(new Request.Resume("job", "b", 60_000), unheard -> {}, cell.now());
+        cell.leader.request(new Request.Resume("job", "c", 500), unheard -> {}, cell.now());
+        cell.runUntil(10);
+        cell.leader.request(new Request.Cancel("job", "a"), unheard -> {}, cell.now());
+        cell.runUntil(30);
+
+        assertThat(cell.history.find("job").decision()).isInstanceOf(Decision.Admission.class);
+    }
+
+    @Test
+    void anOpenSubmitOfAnotherQueryIsDecidedOnceTheFirstIsForgotten() {
+        cell.submit(0, query("busy"), 20);
+        cell.runUntil(1);
+        cell.leader.request(new Request.Submit(query("job").withMaxWaitS(25), 0), unheard -> {}, cell.now());
+        cell.runUntil(30);
+        Query other = query("job").withMaxWaitS(26);
+        List<Answer> answers = new ArrayList<>();
+        cell.leader.request(new Request.Submit(other, 60_000), answers::add, cell.now());
+        cell.runUntil(65);
+
+        assertThat(answers).singleElement().isInstanceOf(Answer.Recorded.class);
+        assertThat(cell.history.find("job").query()).isEqualTo(other);
     }
 
     private void poll(String holder, long timeoutMs) {
