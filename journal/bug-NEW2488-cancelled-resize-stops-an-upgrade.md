@@ -12,3 +12,5 @@ A checkpoint of 0.4.0 had ten unfinished replacements, and a loan had lapsed sin
 **Test.** `OldCheckpointReadingTest.aReplacementThatEveryReadingRefusesStopsNobody`. Its three cases failed without the fix.
 
 **Cost.** None. A race with an expiry or with a loss of room can still stop a replica needlessly, as NEW2200 says.
+
+**Run again.** The first case holds on real processes.

@@ -11,3 +11,5 @@ Found by a tester that was a model, on real processes. One holder's `resume` was
 **Test.** `WithdrawalsTest.aBriefResumeDoesNotHideOneThatIsStillOpen`, which failed without the fix.
 
 **Cost.** None.
+
+**Run again.** The first case holds on real processes.

@@ -11,3 +11,5 @@ Found by a tester that was a model, on real processes. A job with no holder's na
 **Test.** `WithdrawalsTest.anOpenSubmitOfAnotherQueryIsDecidedOnceTheFirstIsForgotten`, which failed without the fix.
 
 **Cost.** None.
+
+**Run again.** The first case holds on real processes.
