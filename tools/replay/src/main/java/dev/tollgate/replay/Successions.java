@@ -1,5 +1,7 @@
 package dev.tollgate.replay;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.world.Heirs;
@@ -42,15 +44,31 @@ final class Successions {
             return;
         }
         Due sibling = dueInPlaceOf.put(replaces, own);
-        Due earlier = sibling != null ? sibling : due.get(replaces);
+        Due earlier = due.get(replaces);
         Long delay = delays.get(heirs.latest(replaces));
-        if (earlier != null) {
+        if (sibling != null) {
+            sibling.followers.add(() -> afterSibling(line, own.at, send));
+        } else if (earlier != null) {
             earlier.followers.add(() -> scheduler.after(own.at - earlier.at, submit));
         } else if (delay != null) {
             scheduler.after(delay, submit);
         } else {
             submit.run();
         }
+    }
+
+    /**
+     * The running query sets the pace, and not a resize that was refused. If the answer to that was slow, this one's wait is as
+     * much shorter, or many such delays would add up.
+     */
+    private void afterSibling(TraceLine line, long at, Consumer<TraceLine> send) {
+        Query query = line.query();
+        long turnAt = at + delays.getOrDefault(heirs.latest(requireNonNull(query.replaces())), 0L);
+        double lateS = Scheduler.seconds(scheduler.now() - turnAt);
+        TraceLine rest = lateS > 0 && query.maxWaitS() > 0
+                ? line.withQuery(query.withMaxWaitS(Math.max(Query.NO_WAIT_S, query.maxWaitS() - lateS)))
+                : line;
+        scheduler.at(Math.max(turnAt, scheduler.now()), () -> send.accept(heirs.asSent(rest)));
     }
 
     /** It has its decision, or will get none. */

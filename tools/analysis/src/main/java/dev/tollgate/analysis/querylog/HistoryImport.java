@@ -185,7 +185,8 @@ public final class HistoryImport implements Closeable {
             Stage stage = stages.next();
             Query query = named(stage.query, ids.next(), held);
             held = query.id();
-            double runsS = stages.hasNext() ? stage.heldS + ReplaySummary.PROMPT_S : lastRunsS(stage, query);
+            double runsS =
+                    stages.hasNext() ? untilNextS(stage, query) + ReplaySummary.PROMPT_S : lastRunsS(stage, query);
             add(query, stage.admit.time().plusNanos(place++), runsS, 0);
             for (Iterator<Event.Reject> refusals = stage.refusals.iterator(); refusals.hasNext(); ) {
                 Event.Reject refusal = refusals.next();
@@ -195,6 +196,16 @@ public final class HistoryImport implements Closeable {
                         resize, refusal, place++, stages.hasNext() || refusals.hasNext() ? restS : resize.durationS());
             }
         }
+    }
+
+    /** A replay sends one resize at a time, so a burst of refusals can put off the next stage. */
+    private double untilNextS(Stage stage, Query query) {
+        double answeredS = 0;
+        for (Event.Reject refusal : stage.refusals) {
+            answeredS = Math.max(answeredS, secondsBetween(stage.admit.time(), refusal.time()))
+                    + lag.mostSecondsToRefuse(query);
+        }
+        return Math.max(stage.heldS, answeredS);
     }
 
     private double lastRunsS(Stage stage, Query query) {

@@ -7,6 +7,7 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.RoundTrips;
+import dev.tollgate.model.Site;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,6 +28,18 @@ final class ReplayLag {
     }
 
     double secondsFor(Query query, Placement placement) {
+        return seconds(
+                query,
+                placement.parts().stream()
+                        .flatMap(part -> Stream.concat(part.route().stream(), part.resultRoute().stream())));
+    }
+
+    /** A refusal may come after asking any site. */
+    double mostSecondsToRefuse(Query query) {
+        return seconds(query, estate.topology().sites().stream().map(Site::name));
+    }
+
+    private double seconds(Query query, Stream<String> sitesAsked) {
         if (!estate.knowsHomeOf(query.id())) {
             return 0;
         }
@@ -37,11 +50,8 @@ final class ReplayLag {
                 .mapToDouble(site -> millis(leader, site))
                 .sorted()
                 .toArray()[replicas.size() / 2];
-        double securingMs = placement.parts().stream()
-                .flatMap(part -> Stream.concat(part.route().stream(), part.resultRoute().stream()))
-                .mapToDouble(site -> millis(leader, site))
-                .max()
-                .orElse(0);
+        double securingMs =
+                sitesAsked.mapToDouble(site -> millis(leader, site)).max().orElse(0);
         return (LEAST_MS + securingMs + 2 * commitMs + millis(leader, client) / 2) / 1e3;
     }
 

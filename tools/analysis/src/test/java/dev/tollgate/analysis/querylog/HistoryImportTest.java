@@ -199,6 +199,24 @@ class HistoryImportTest {
                 .containsExactly(3, 4, 5, 6);
     }
 
+    /** The cluster had no delays, so it refused them faster than a replay can. */
+    @Test
+    void aStageOutlastsABurstOfRefusedResizes() throws IOException {
+        Event[] events = Stream.of(
+                        Stream.of(admit(0, query("small@b", "t", 0.5))),
+                        IntStream.range(0, 200)
+                                .mapToObj(turn -> reject(
+                                        3, query("grown" + turn + "@b", "t", 2).withReplaces("small@b"))),
+                        Stream.of(
+                                release(4, "small@b"),
+                                admit(4, query("last@b", "t", 0.25).withReplaces("small@b")),
+                                release(9, "last@b")))
+                .flatMap(some -> some)
+                .toArray(Event[]::new);
+
+        assertThat(replay(WIDE, trace(WIDE, events)).admitted()).isEqualTo(2);
+    }
+
     private static Estate withCores(int cores) {
         return parse("sites: [{name: a, region: r, servers: " + cores + ", cores_per_server: 1}]\nlinks: []");
     }
