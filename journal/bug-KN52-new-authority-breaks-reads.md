@@ -14,5 +14,7 @@ A worker's stream can be read again from a position. The driver rejoins its jobs
 **Set aside,** by argument. To keep an old connection because its peer has a new certificate would also keep that of whoever stole the old key.
 
 **Cost,** only with TLS. A broken read is reported a round trip later, up to 3 s if the sender refuses, or about 5 s if it is silent. A dead worker or driver is noticed after 10 s, not at once. Both ends must run this release: there is a new header, a new note and two optional fields.
+With or without TLS, a worker's source waits 30 s for its reader to come back before it fails its job. The query usually fails sooner, by the reader's own report.
 
 **Test.** `NewAuthorityTest` was the expected failure. `DeployedWorkersTest.aRunningQueryOutlastsTheRemovalOfTheAuthorityThatItBeganUnder` takes the steps in a kit, and failed without the fix.
+`ResumedContentsTest` compares resumed reads with their file, byte for byte, and replaces the file under one. The fix at first caused [NEW2520](bug-NEW2520-dead-worker-blamed-on-a-stream.md).

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ExposedFolder;
+import dev.tollgate.transport.Monotonic;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.net.Socket;
 import java.net.URI;
@@ -24,6 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledOnOs(OS.LINUX)
 @Timeout(180)
 class StalledBurstsTest {
+    private static final String FILE = "/inputs/0/files/d/file";
+    private static final int RANGE_BYTES = 32 << 20;
+
     /** The floor's window is larger than a read's own room at the receiver, and than its socket's. */
     @Test
     void readsThatStallOneAfterAnotherLeaveNothingWithTheSender(@TempDir Path root) throws Exception {
@@ -35,18 +41,20 @@ class StalledBurstsTest {
         List<Socket> readers = new ArrayList<>();
         try (ThreeRelays rig = new ThreeRelays(root, folders, 128, way -> way, 0.0)) {
             rig.admit("q", 2_000_000, 600, "ac");
+            rig.admit("other", 2_000_000, 600, "ac");
             for (int read = 0; read < 3; read++) {
                 readers.add(rig.dial("c"));
-                assertThat(ThreeRelays.ask(readers.get(read), "q/inputs/0/files/d/file"))
-                        .isEqualTo(200);
+                assertThat(ThreeRelays.ask(readers.get(read), "q" + FILE)).isEqualTo(200);
                 awaitStall(rig);
             }
 
             int port = Address.parse(rig.at("a").bulk()).port();
-            for (int tries = 0; tries < 300 && unsentBytes(port) > 0; tries++) {
-                Thread.sleep(100);
+            // The last acknowledgement may be on its way, but stalled bytes stay for good.
+            long untilMs = Monotonic.millis() + 30_000;
+            while (unsentBytes(port) > 0) {
+                assertThat(Monotonic.millis()).as("bytes wait with the sender").isLessThan(untilMs);
+                Thread.sleep(10);
             }
-            assertThat(unsentBytes(port)).isZero();
         } finally {
             for (Socket reader : readers) {
                 reader.close();
@@ -54,15 +62,18 @@ class StalledBurstsTest {
         }
     }
 
+    /** The reads have stalled once they send nothing while another query, with the same floor, gets a large range. */
     private static void awaitStall(ThreeRelays rig) throws Exception {
-        List<String> before = List.of();
-        for (List<String> now = sent(rig); !now.equals(before); now = sent(rig)) {
-            before = now;
-            Thread.sleep(500);
-        }
+        long before;
+        do {
+            before = sentBytes(rig);
+            try (InputStream range = rig.open("c", "other" + FILE, "Range", "bytes=0-" + (RANGE_BYTES - 1))) {
+                assertThat(range.transferTo(OutputStream.nullOutputStream())).isEqualTo(RANGE_BYTES);
+            }
+        } while (sentBytes(rig) != before + RANGE_BYTES);
     }
 
-    private static List<String> sent(ThreeRelays rig) throws Exception {
+    private static long sentBytes(ThreeRelays rig) throws Exception {
         HttpRequest request = rig.request("a", "")
                 .uri(URI.create("https://" + rig.at("a").http() + "/metrics"))
                 .build();
@@ -70,7 +81,8 @@ class StalledBurstsTest {
                 .send(request, BodyHandlers.ofLines())
                 .body()
                 .filter(line -> line.startsWith("tollgate_relay_sent_bytes_total"))
-                .toList();
+                .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' ') + 1)))
+                .sum();
     }
 
     /** In the open sockets that were accepted at that port, by the kernel's count. */

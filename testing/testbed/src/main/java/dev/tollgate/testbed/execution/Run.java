@@ -148,8 +148,10 @@ final class Run {
         }
     }
 
+    /** A dead worker's streams break long before it has had its time to rejoin. */
     private void fail(String why) {
-        String cause = lostAWorker() ? "a worker was lost" : why;
+        boolean anyAway = assignment.hands().stream().anyMatch(worker -> worker.connection.closed());
+        String cause = anyAway ? "a worker was lost" : why;
         if (end(false)) {
             scorecard.failed(cause);
             outcome.completeExceptionally(new IOException(cause));

@@ -1,5 +1,6 @@
 package dev.tollgate.testbed.execution;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.deploy.Authority;
@@ -8,12 +9,15 @@ import dev.tollgate.deploy.Kit;
 import dev.tollgate.deploy.Seat;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.ports.Ports;
+import dev.tollgate.testbed.cluster.Poll;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Tls;
 import dev.tollgate.worker.Worker;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;
+import java.net.SocketException;
 import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -22,6 +26,9 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +38,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManager;
+import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -119,16 +129,38 @@ class DeployedWorkersTest {
         try (Driver driver = new Driver(Floor.in(kit, null), 0)) {
             CompletableFuture<?> work =
                     driver.run(Chain.query(10, 25, 1), Chain.PLACEMENT, () -> Duration.ofSeconds(60), () -> false);
+            letStreamsMove(driver);
             Files.writeString(kit.resolve("authority.key"), next.key());
-            Thread.sleep(3000); // Each step meets streams that have moved some bytes.
-            seatWorkers(kit);
-            Thread.sleep(3000);
+            List<Seat> seats = seatWorkers(kit);
+            for (Seat seat : seats) {
+                Poll.await(Duration.ofSeconds(60), () -> showsCertificateOf(next, seat));
+            }
+            letStreamsMove(driver);
             Files.writeString(kit.resolve("authority.pem"), next.certificate());
             seatWorkers(kit);
 
             work.join();
-            assertThat(driver.figures().bytesMoved()).isEqualTo(Chain.BYTES);
+            assertThat(driver.figures().bytesMoved()).isEqualTo(3 * Chain.BYTES);
             assertThat(driver.figures().passed()).isTrue();
+        }
+    }
+
+    /** The other workers see the streams break long before the driver stops waiting for this one. */
+    @Test
+    @Timeout(120)
+    void aQueryWhoseWorkerDiesSaysSo(@TempDir Path kit) throws Exception {
+        List<Path> files = startCounted(kit);
+        try (Driver driver = new Driver(Floor.in(kit, null), 0)) {
+            CompletableFuture<?> work =
+                    driver.run(Chain.query(10, 600, 1), Chain.PLACEMENT, () -> Duration.ofHours(1), () -> false);
+            letStreamsMove(driver);
+            for (int index = 0; index < files.size(); index++) {
+                if (files.get(index).getFileName().toString().startsWith("a-")) {
+                    workers.get(index).close();
+                }
+            }
+
+            assertLostAWorker(work);
         }
     }
 
@@ -144,10 +176,44 @@ class DeployedWorkersTest {
                 workers.set(index, Worker.start(files.get(index)));
             }
 
-            assertThat(work)
-                    .failsWithin(Duration.ofSeconds(60))
-                    .withThrowableThat()
-                    .withMessageContaining("a worker was lost");
+            assertLostAWorker(work);
+        }
+    }
+
+    private static void assertLostAWorker(CompletableFuture<?> work) {
+        assertThat(work)
+                .failsWithin(Duration.ofSeconds(60))
+                .withThrowableThat()
+                .withMessageContaining("a worker was lost");
+    }
+
+    /** Running streams have moved some bytes once a later query on the same route has finished. */
+    private static void letStreamsMove(Driver driver) {
+        driver.run(Chain.query(1, 3, 0.1), Chain.PLACEMENT, () -> Duration.ofSeconds(60), () -> false)
+                .join();
+    }
+
+    private static boolean showsCertificateOf(Authority.Identity authority, Seat seat) throws IOException {
+        try {
+            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+            store.load(null, null);
+            store.setCertificateEntry(
+                    "authority",
+                    CertificateFactory.getInstance("X.509")
+                            .generateCertificate(new ByteArrayInputStream(
+                                    authority.certificate().getBytes(UTF_8))));
+            TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+            trust.init(store);
+            SSLContext context = SSLContext.getInstance("TLS");
+            context.init(null, trust.getTrustManagers(), null);
+            try (SSLSocket socket = (SSLSocket) context.getSocketFactory().createSocket(seat.host(), seat.port())) {
+                socket.startHandshake();
+                return true;
+            }
+        } catch (SSLException | SocketException other) {
+            return false;
+        } catch (GeneralSecurityException fault) {
+            throw new IOException(fault);
         }
     }
 
