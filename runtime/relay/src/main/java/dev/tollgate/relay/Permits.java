@@ -53,8 +53,9 @@ final class Permits {
         }
     }
 
-    synchronized double closeBefore(LineQuestion asker) {
-        return keptLonger(asker.first()).line.closeBefore(asker.replacements());
+    synchronized LineQuestion.Spent closeBefore(LineQuestion asker) {
+        LineSpending line = keptLonger(asker.first()).line;
+        return new LineQuestion.Spent(line.closeBefore(asker.replacements()), line.chargedUsd(asker.replacements()));
     }
 
     private Traffic keptLonger(String id) {

@@ -3,6 +3,7 @@ package dev.tollgate.relay.hop;
 import dev.tollgate.formats.Binary;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpClientRequest;
+import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -13,7 +14,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a relay for the worth of what a line's earlier queries have read at its site. Only neighbours may call each other, so
+ * Asks a relay for the worth of what a line's queries have read at its site. Only neighbours may call each other, so
  * it is passed along links.
  *
  * @param first the ID that names the line
@@ -23,7 +24,16 @@ import org.jspecify.annotations.Nullable;
 public record LineQuestion(String first, long replacements, List<String> way) {
     private static final String HEADER = "Tollgate-Line";
     private static final String ANSWER_HEADER = "Tollgate-Line-Usd";
+    private static final String OWN_HEADER = "Tollgate-Query-Usd";
     private static final long TIMEOUT_MS = 30_000;
+
+    /**
+     * The answer.
+     *
+     * @param earlierUsd by the queries before the one that asks
+     * @param ownUsd by that one, with all of its open reads
+     */
+    public record Spent(double earlierUsd, double ownUsd) {}
 
     static @Nullable LineQuestion of(HttpServerRequest request) {
         String header = request.getHeader(HEADER);
@@ -34,14 +44,15 @@ public record LineQuestion(String first, long replacements, List<String> way) {
         }
     }
 
-    static void answer(HttpServerResponse response, double usd) {
+    static void answer(HttpServerResponse response, Spent spent) {
         response.setStatusCode(204)
-                .putHeader(ANSWER_HEADER, Double.toString(usd))
+                .putHeader(ANSWER_HEADER, Double.toString(spent.earlierUsd))
+                .putHeader(OWN_HEADER, Double.toString(spent.ownUsd))
                 .end();
     }
 
     /** A relay of 0.4.0 keeps no such count. */
-    Future<Double> passOn(Neighbours neighbours) {
+    Future<Spent> passOn(Neighbours neighbours) {
         LineQuestion rest = new LineQuestion(first, replacements, List.copyOf(way.subList(1, way.size())));
         RequestOptions options = new RequestOptions()
                 .setMethod(HttpMethod.OPTIONS)
@@ -55,8 +66,12 @@ public record LineQuestion(String first, long replacements, List<String> way) {
                     if (response.statusCode() != 204) {
                         throw new ReadRefusal(502, way.get(0) + " answered " + response.statusCode() + ".");
                     }
-                    String usd = response.getHeader(ANSWER_HEADER);
-                    return usd == null ? 0 : Double.parseDouble(usd);
+                    return new Spent(usdIn(response, ANSWER_HEADER), usdIn(response, OWN_HEADER));
                 });
+    }
+
+    private static double usdIn(HttpClientResponse response, String header) {
+        String usd = response.getHeader(header);
+        return usd == null ? 0 : Double.parseDouble(usd);
     }
 }
