@@ -24,6 +24,9 @@ final class Workshop implements Origin {
 
     private static final Pattern RANGE = Pattern.compile("bytes=(\\d{1,18})-");
 
+    /** A stream has one version. Only an ETag of a relay's form is resumed from. */
+    private static final String ETAG = "\"0-0-0\"";
+
     private record Early(Read read, Promise<Content> answer, long giveUpAtMs) {}
 
     private final Map<String, RunningJob> jobs = new HashMap<>();
@@ -92,7 +95,7 @@ final class Workshop implements Origin {
         return true;
     }
 
-    /** A range is always the rest of a stream, and a stream has one version. */
+    /** A range is always the rest of a stream. */
     private static void answer(Early asked, Source source) {
         Matcher range = RANGE.matcher(asked.read.headers().getOrDefault("Range", ""));
         boolean resumes = range.lookingAt();
@@ -103,7 +106,7 @@ final class Workshop implements Origin {
             return;
         }
         Map<String, String> headers =
-                new HashMap<>(Map.of("ETag", "\"1\"", "Content-Length", Long.toString(source.bytes() - from)));
+                new HashMap<>(Map.of("ETag", ETAG, "Content-Length", Long.toString(source.bytes() - from)));
         if (resumes) {
             headers.put("Content-Range", "bytes " + from + "-" + (source.bytes() - 1) + "/" + source.bytes());
         }

@@ -10,6 +10,9 @@ import java.util.regex.Pattern;
 final class ResumingBody implements Body {
     private static final Pattern START = Pattern.compile("bytes (\\d{1,18})-");
 
+    /** Release 0.4.0 gives only a time and a size, which other bytes can share. Its ETag may come by way of newer relays. */
+    private static final Pattern MARKED_ETAG = Pattern.compile("\"\\p{XDigit}+-\\p{XDigit}+-\\p{XDigit}+\"");
+
     private final Read read;
     private final String etag;
     private final long end;
@@ -31,7 +34,7 @@ final class ResumingBody implements Body {
     /** {@code askAgain} fails if the break is not one to resume from. */
     static Content of(Content content, Read read, Function<Read, Future<Content>> askAgain) {
         String etag = content.headers().get("ETag");
-        return etag == null || content.dataBytes(read) == 0
+        return etag == null || !MARKED_ETAG.matcher(etag).matches() || content.dataBytes(read) == 0
                 ? content
                 : new Content(content.status(), content.headers(), new ResumingBody(content, read, etag, askAgain));
     }
