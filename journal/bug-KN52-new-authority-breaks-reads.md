@@ -17,4 +17,4 @@ A worker's stream can be read again from a position. The driver rejoins its jobs
 With or without TLS, a worker's source waits 30 s for its reader to come back before it fails its job. The query usually fails sooner, by the reader's own report.
 
 **Test.** `NewAuthorityTest` was the expected failure. `DeployedWorkersTest.aRunningQueryOutlastsTheRemovalOfTheAuthorityThatItBeganUnder` takes the steps in a kit, and failed without the fix.
-`ResumedContentsTest` compares resumed reads with their file, byte for byte, and replaces the file under one. The fix at first caused [NEW2520](bug-NEW2520-dead-worker-blamed-on-a-stream.md) and [NEW2521](bug-NEW2521-resumed-read-mixes-versions.md).
+`ResumedContentsTest` compares resumed reads with their file, byte for byte, and replaces the file under one. The fix at first caused [NEW2520](bug-NEW2520-dead-worker-blamed-on-a-stream.md), [NEW2521](bug-NEW2521-resumed-read-mixes-versions.md) and [NEW2522](bug-NEW2522-resumed-stream-arrives-changed.md).

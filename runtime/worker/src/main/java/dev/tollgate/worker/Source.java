@@ -29,6 +29,8 @@ final class Source {
 
     static {
         new Random().nextBytes(NOISE);
+        // A reader that resumes gets chunks with other borders, so a byte must depend only on its position.
+        System.arraycopy(NOISE, 0, NOISE, CYCLE_BYTES, CHUNK_BYTES);
     }
 
     private final long bytes;
