@@ -11,4 +11,7 @@ The same holds for what a replacement reads at [its own other sites](bug-NEW2328
 
 **Tried.** Only argued. To refuse the reads until that relay answers would stop every query that leaves a lost site, and would not cover a restart. Relays would have to log their counts in the cell before they send, and they have no identity of their own there.
 
+A neighbour could answer for a lost relay, but not from its own counts. What it has sent includes bytes that were lost or whose reader left, so honest reads would be refused. What it hears was passed on misses the end of each read, and all of a small one.
+So each relay would have to tell its neighbours its figure, for every query with a bill, and a moved query would ask all of them. That was not built. It would still fail when they are lost too.
+
 **Expected failure.** `MovedLineTest.whatALineReadAtALostRelayStillCounts`.

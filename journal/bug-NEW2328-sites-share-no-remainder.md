@@ -20,3 +20,5 @@ Two reads that fit alone but not together may both get 402. A refused read uses 
 
 **Test.** `MovedLineTest.theSitesOfOneReplacementShareWhatItsLineHasLeft` and `sitesThatReadAtOnceDoNotBothGetWhatIsLeft` run real relays, and failed without the fix.
 The expected failure in `PermitsTest` now takes the refusal from the second step of a charge. `OtherSitesTest` covers a silent site.
+
+**Run** on real processes. After 8 of its 10 MB, a query was replaced by one that read 4 MB at one site, and got 402 for 4 MB at the other. Reads within the limit passed, also while the other site's relay was paused, or it or the sender's ran 0.4.0.
