@@ -177,6 +177,15 @@ class ModelSaveTest {
     }
 
     @Test
+    @KnownBug("NEW2372")
+    void aRefusedQueryOfAPipelinesOwnStageLeavesTheOldModelAtItsPath() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata(PIPELINE);
+
+        assertRefusalLeaves("old", () -> spark.range(1).count());
+    }
+
+    @Test
     void theOldModelOutlastsAnUnseenRefusalAndAFailedRetry() throws IOException {
         new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
         writeMetadata("half");
