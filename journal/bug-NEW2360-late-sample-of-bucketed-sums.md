@@ -1,12 +1,20 @@
 # NEW2360. A later sample of a bucketed table's sums or joins can pick other rows
 
-Status: open
+Status: fixed
 
-A developer that was a model found it while fixing [EN10](bug-EN10-sample-of-a-bucketed-table.md), of which it is the rest. The rows that are sampled from are right.
+A developer that was a model found it while fixing [EN10](bug-EN10-sample-of-a-bucketed-table.md), of which it is the rest. On real processes, a sample's sum was 253 in place of 177.
 
-**Cause.** Plain Spark groups or joins by the bucket's column with no shuffle. The extension still shuffles in two cases.
-A DataFrame keeps its first plan, so one that has already run or been explained has that for a checkpoint, or for PySpark's `rdd`. And sums of rows that may not reach the driver are made folder by folder, even for a cache.
+**Cause.** Plain Spark groups or joins by the bucket's column with no shuffle. The extension still shuffled in two cases.
+A DataFrame keeps its first plan, so one that had already run or been explained had that for a checkpoint, or for PySpark's `rdd`. And sums of rows that may not reach the driver are made folder by folder, even for a cache.
 
-**Right.** Plain Spark's rows, or a refusal of the sample. To refuse the cache or the RDD itself would stop many programs that never sample.
+**Fix.** A plan that ignores buckets now carries plain Spark's plan too, and a checkpoint or PySpark's `rdd` runs that one. Both list their files together.
+Two cases keep the shuffle: restricted sums, and a DataFrame whose only RDD was made for Arrow. `Samples` follows those rows through caches, RDDs and checkpoints, and refuses Spark's samples of them.
+What it cannot see is [NEW2500](bug-NEW2500-other-partitions-than-the-buckets.md).
 
-**Expected failure.** `BucketsTest.aCheckpointOfAPlannedDataFrameKeepsTheBuckets`, and `testing/bugs/run --scripts NEW2360`.
+**What lost,** by argument. To give every RDD the buckets would have each query over Spark Connect read its tables whole at one site. To refuse the cache or the RDD itself would stop many programs that never sample.
+
+**A wrong guess.** Two runs of plain Spark on files that were written anew pick other rows, which looked like a fault of the fix. Compare on the same files.
+
+**Cost.** A query that ignores buckets is planned twice. A sample of those two cases is refused even without a seed, since Spark gives it one at once, and even after a shuffle. That includes MLlib's own samples.
+
+**Tests.** `BucketsTest`, and `Layouts` and `Refusals` in `testing/spark/run short`. With real PySpark, 23 programs gave plain Spark's rows or that refusal.

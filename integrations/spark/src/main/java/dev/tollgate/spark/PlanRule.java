@@ -1,5 +1,6 @@
 package dev.tollgate.spark;
 
+import dev.tollgate.spark.plan.Buckets;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Steps;
 import dev.tollgate.spark.run.Application;
@@ -17,6 +18,7 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.CommandResultExec;
 import org.apache.spark.sql.execution.LocalTableScanExec;
+import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.UnionExec;
 import org.apache.spark.sql.execution.command.DataWritingCommandExec;
@@ -41,10 +43,26 @@ final class PlanRule extends Rule<SparkPlan> {
             throw new PlacementException("Tollgate admits each INSERT by itself, so a refusal of one could not undo"
                     + " those before it. Write each as a statement of its own.");
         }
+        return plan instanceof CommandResultExec || plan instanceof LocalTableScanExec ? plan : placed(plan);
+    }
+
+    /** A DataFrame keeps its first plan, so one that ignores buckets may yet become an RDD, which needs them. */
+    private SparkPlan placed(SparkPlan plan) {
         if (Steps.holdsObjects(plan)) {
-            return Plans.mapChildren(plan, child -> Steps.holdsObjects(child) ? apply(child) : PlacedExec.of(child));
+            return Plans.mapChildren(plan, this::placed);
         }
-        return plan instanceof CommandResultExec || plan instanceof LocalTableScanExec ? plan : PlacedExec.of(plan);
+        Buckets.PlainPlan plain = Buckets.plainPlanOf(plan).orElse(null);
+        if (plain == null) {
+            return PlacedExec.of(plan);
+        }
+        SparkPlan whole = QueryExecution.prepareExecutedPlan(
+                (org.apache.spark.sql.classic.SparkSession) session,
+                plain.plan().clone());
+        if (Plans.nodes(whole).noneMatch(step -> step instanceof PlacedExec rows && Buckets.shape(rows.plan()))) {
+            return PlacedExec.of(plan);
+        }
+        return PlacedExec.ignoringBuckets(
+                plan, plain.mayGoHome() && whole instanceof PlacedExec rows ? rows.plan() : null);
     }
 
     /** One that has no child reads rows by a query of its own. */

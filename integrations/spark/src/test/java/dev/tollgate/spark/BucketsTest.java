@@ -1,6 +1,7 @@
 package dev.tollgate.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.run.PlacedExec;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which plans read by bucket. The trial's {@code Layouts} compares their rows with plain Spark's. */
@@ -96,12 +98,51 @@ class BucketsTest {
     }
 
     @Test
-    @KnownBug("NEW2360")
     void aCheckpointOfAPlannedDataFrameKeepsTheBuckets() {
         Dataset<Row> sums = spark.sql("SELECT k, sum(id) FROM own GROUP BY k");
         sums.queryExecution().executedPlan();
 
         assertThat(partitionsOfCheckpoint(sums)).isEqualTo(4);
+    }
+
+    @Test
+    void pythonsRddOfAPlannedDataFrameKeepsTheBuckets() {
+        var sums = (org.apache.spark.sql.classic.Dataset<Row>) spark.sql("SELECT k, sum(id) FROM own GROUP BY k");
+        SparkPlan plan = sums.queryExecution().executedPlan();
+
+        sums.javaToPython();
+
+        assertThat(plan.outputPartitioning().numPartitions()).isEqualTo(4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT * FROM cached TABLESAMPLE (10 PERCENT) REPEATABLE (3)",
+                "SELECT * FROM cached WHERE rand(3) < 0.1",
+                "SELECT (SELECT max(n) FROM cached WHERE randn(3) > 1)"
+            })
+    void aSampleOfRestrictedSumsInACacheIsRefused(String sql) {
+        spark.sql("SELECT sum(id) AS n FROM counted GROUP BY k").cache().createOrReplaceTempView("cached");
+
+        assertThatThrownBy(() -> spark.sql(sql).collectAsList()).hasMessageContaining("would pick other rows");
+    }
+
+    /** Each gets as far as the listing of the table, which has no files. */
+    @ParameterizedTest
+    @CsvSource({"k, n", "k, rand()", "k, uuid()", "id, rand(3)"})
+    void otherQueriesOfSuchACacheAreNotRefused(String key, String column) {
+        Dataset<Row> sums =
+                spark.sql("SELECT sum(id) AS n FROM counted GROUP BY " + key).cache();
+
+        assertThatThrownBy(() -> sums.selectExpr(column).collectAsList()).hasMessageContaining("sees nothing in");
+    }
+
+    @Test
+    @KnownBug("NEW2500")
+    void restrictedSumsHavePlainSparksPartitions() {
+        assertThat(partitionsOfCheckpoint(spark.sql("SELECT k, sum(id) FROM counted GROUP BY k")))
+                .isEqualTo(4);
     }
 
     @Test

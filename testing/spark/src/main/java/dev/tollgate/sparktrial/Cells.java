@@ -78,6 +78,15 @@ enum Cells {
         }
     },
 
+    SAMPLE_CHECKPOINT_AFTER_A_RUN {
+        @Override
+        List<Row> run(SparkSession spark, String sql) {
+            Dataset<Row> rows = spark.sql(sql);
+            rows.collectAsList();
+            return rows.localCheckpoint().sample(0.3, 42).orderBy("k").collectAsList();
+        }
+    },
+
     /** Each partition's number, as its task knows it, and its first ID. */
     FIRST_OF_EACH_PARTITION {
         @Override

@@ -70,7 +70,8 @@ record Layouts(Trial trial, Analyst analyst) {
                 "SELECT k, sum(id) FROM buckets TABLESAMPLE (10 PERCENT) REPEATABLE (3) GROUP BY k ORDER BY k",
                 Cells.SAMPLE_LATER.of("SELECT * FROM buckets"),
                 Cells.SAMPLE_LATER.of("SELECT * FROM buckets WHERE k = 5"),
-                Cells.SAMPLE_LATER.of("SELECT sum(id), k FROM buckets GROUP BY k"))) {
+                Cells.SAMPLE_LATER.of("SELECT sum(id), k FROM buckets GROUP BY k"),
+                Cells.SAMPLE_CHECKPOINT_AFTER_A_RUN.of("SELECT sum(id), k FROM buckets GROUP BY k"))) {
             List<String> rows = analyst.rows(query);
             System.out.println("== " + query + "\n   " + rows);
             List<String> plain = trial.reference.rows(query);

@@ -42,6 +42,7 @@ record Refusals(Trial trial, Analyst analyst) {
         rowsThatStayAtHome();
         readPastItsEstimate();
         rowsThatStayAbroad();
+        samplesOfRestrictedBuckets();
         changesToOneCopy();
         refusedWrites();
     }
@@ -124,6 +125,17 @@ record Refusals(Trial trial, Analyst analyst) {
                 "SELECT /*+ BROADCAST(hot) */ count(*) FROM (SELECT *" + AT_SIN + ") JOIN (SELECT shipment_id" + AT_SIN
                         + " AND celsius = 29) hot USING (shipment_id)",
                 Set.of("fra", "sin"));
+    }
+
+    private void samplesOfRestrictedBuckets() {
+        String table = "CREATE TABLE buckets%s USING parquet CLUSTERED BY (k) INTO 4 BUCKETS LOCATION '"
+                + trial.lake.root().resolve("readings/origin=sin/_buckets/t") + "'";
+        trial.reference.rows(table.formatted("") + " AS SELECT id, id % 37 AS k FROM range(0, 500, 1, 1)");
+        analyst.rows(table.formatted(" (id BIGINT, k BIGINT)"));
+        String sums = "SELECT sum(id), k FROM buckets GROUP BY k";
+        same(Cells.COUNT_KEPT_RDD.of(sums), Set.of("fra", "sin"));
+        refused(Cells.SAMPLE_LATER.of(sums), "would pick other rows");
+        refused(Cells.SAMPLE_CHECKPOINT_AFTER_A_RUN.of(sums), "would pick other rows");
     }
 
     /** Spark drops a table before it plans the query that {@code saveAsTable} puts in its place. */

@@ -5,8 +5,10 @@ import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Lineage;
 import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.run.ModelSave;
+import dev.tollgate.spark.run.Samples;
 import dev.tollgate.spark.settings.Settings;
 import java.util.Properties;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
@@ -97,7 +99,9 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
 
     private JobListener admit(RDD<?> last, int results, Properties job, JobListener caller) {
         rddFiles.check(last);
-        Lineage.of(last).stream()
+        Set<RDD<?>> lineage = Lineage.of(last);
+        Samples.checkJob(lineage);
+        lineage.stream()
                 .flatMap(rdd -> Stream.ofNullable(rdd.getResourceProfile()))
                 .flatMap(profile -> Scala.list(profile.getTaskCpus().toList()).stream())
                 .forEach(cpus -> Settings.checkTaskCpus((Integer) cpus, "the RDD's resource profile"));

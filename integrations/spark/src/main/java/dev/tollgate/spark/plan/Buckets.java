@@ -2,6 +2,7 @@ package dev.tollgate.spark.plan;
 
 import dev.tollgate.spark.plan.Steps.Need;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -26,7 +27,11 @@ import scala.collection.immutable.Seq;
  * <p>The choice comes before Spark adds and drops shuffles and sorts, so nothing has relied on the buckets yet.
  */
 public final class Buckets extends SparkStrategy {
+    /** The plan that Spark would have had, before its shuffles and sorts. It may run only if its rows {@code mayGoHome}. */
+    public record PlainPlan(SparkPlan plan, boolean mayGoHome) {}
+
     private static final TreeNodeTag<Boolean> SEEN = new TreeNodeTag<>("tollgate.buckets");
+    private static final TreeNodeTag<PlainPlan> PLAIN = new TreeNodeTag<>("tollgate.plain");
 
     /** These methods of a Dataset make an RDD of its own plan, which does not show that. */
     private static final Set<String> MAKE_AN_RDD = Set.of("checkpoint", "javaToPython");
@@ -51,7 +56,27 @@ public final class Buckets extends SparkStrategy {
         }
         query.setTagValue(SEEN, true);
         SparkPlan plain = session.sessionState().planner().plan(query).next();
-        return Scala.seq(List.of(matterTo(query, plain) ? plain : switchedOff(plain)));
+        PlainPlan kept = new PlainPlan(plain, scans(plain).allMatch(this::mayGoHome));
+        return Scala.seq(List.of(matterTo(query, kept) ? plain : switchedOff(plain, kept)));
+    }
+
+    /** Empty unless the buckets were switched off in this plan. */
+    public static Optional<PlainPlan> plainPlanOf(SparkPlan plan) {
+        return Plans.nodes(plan)
+                .flatMap(step -> Scala.list(step.getTagValue(PLAIN).toList()).stream())
+                .findAny();
+    }
+
+    /** Whether the partitions of a finished plan's rows depend on buckets. */
+    public static boolean shape(SparkPlan plan) {
+        return Cutter.follows(plan, Buckets::areReadBy);
+    }
+
+    /** Whether this thread is making an RDD of a Dataset's own plan, for its caller to keep. */
+    public static boolean anRddIsAsked() {
+        return StackWalker.getInstance()
+                .walk(frames -> frames.anyMatch(frame -> MAKE_AN_RDD.contains(frame.getMethodName())
+                        && frame.getClassName().endsWith(".Dataset")));
     }
 
     static boolean areReadBy(SparkPlan step) {
@@ -65,23 +90,20 @@ public final class Buckets extends SparkStrategy {
     }
 
     /** Rows that may not reach the driver are summed up where they are, folder by folder, unless the query itself samples. */
-    private boolean matterTo(LogicalPlan query, SparkPlan plan) {
+    private boolean matterTo(LogicalPlan query, PlainPlan plain) {
+        SparkPlan plan = plain.plan();
         return scansUnder(plan, Steps::isRandom).findAny().isPresent()
                 || ((isKept(plan)
                                 || query.exists(writesEachPartition::test)
                                 || scansUnder(plan, Buckets::seesPartitions)
                                         .findAny()
                                         .isPresent())
-                        && scans(plan).allMatch(this::mayGoHome));
+                        && plain.mayGoHome());
     }
 
     /** Later code may sample a cache or an RDD. Spark plans a cache with that setting off, so that it keeps its buckets. */
     private boolean isKept(SparkPlan plan) {
-        return !session.sessionState().conf().autoBucketedScanEnabled()
-                || Steps.holdsObjects(plan)
-                || StackWalker.getInstance()
-                        .walk(frames -> frames.anyMatch(frame -> MAKE_AN_RDD.contains(frame.getMethodName())
-                                && frame.getClassName().endsWith(".Dataset")));
+        return !session.sessionState().conf().autoBucketedScanEnabled() || Steps.holdsObjects(plan) || anRddIsAsked();
     }
 
     private static boolean seesPartitions(SparkPlan step) {
@@ -112,9 +134,9 @@ public final class Buckets extends SparkStrategy {
                 && files.bucketSpec().isDefined();
     }
 
-    private static SparkPlan switchedOff(SparkPlan step) {
+    private static SparkPlan switchedOff(SparkPlan step, PlainPlan plain) {
         if (!(step instanceof FileSourceScanExec scan) || !scan.bucketedScan()) {
-            return Plans.mapChildren(step, Buckets::switchedOff);
+            return Plans.mapChildren(step, child -> switchedOff(child, plain));
         }
         SparkPlan copy = scan.copy(
                 scan.relation(),
@@ -128,6 +150,7 @@ public final class Buckets extends SparkStrategy {
                 scan.tableIdentifier(),
                 true);
         copy.copyTagsFrom(scan);
+        copy.setTagValue(PLAIN, plain);
         return copy;
     }
 }

@@ -9,6 +9,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.physical.RoundRobinPartitioning;
@@ -65,7 +66,7 @@ public final class Cutter {
 
     /** The result has plain Spark's partitions, for a cache or an RDD, which later code may sample. */
     public List<Fragment> cutKeepingPartitions(SparkPlan whole) {
-        return cut(whole, followsAScan(whole) ? Need.PARTITIONS : Need.ROWS);
+        return cut(whole, follows(whole, FileSourceScanExec.class::isInstance) ? Need.PARTITIONS : Need.ROWS);
     }
 
     private List<Fragment> cut(SparkPlan whole, Need need) {
@@ -156,14 +157,14 @@ public final class Cutter {
         return Steps.need(step).and(keepsOrder ? Need.PARTITIONS : Need.ROWS);
     }
 
-    /** Whether the places of its rows depend on how a scan is divided. A limit's rows are sorted, or left open by SQL. */
-    private static boolean followsAScan(SparkPlan step) {
+    /** Whether the places of its rows depend on how such a scan is divided. A limit's rows are sorted, or left open by SQL. */
+    static boolean follows(SparkPlan step, Predicate<SparkPlan> scan) {
         if (step instanceof TakeOrderedAndProjectExec || step instanceof CollectLimitExec) {
             return false;
         }
-        return step instanceof FileSourceScanExec
+        return scan.test(step)
                 || (needBelow(step, Need.PARTITIONS) != Need.ROWS
-                        && Plans.children(step).stream().anyMatch(Cutter::followsAScan));
+                        && Plans.children(step).stream().anyMatch(child -> follows(child, scan)));
     }
 
     /** Whether it gives the same rows however its one scan is divided. */

@@ -8,6 +8,8 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
 import org.apache.spark.sql.catalyst.expressions.InputFileName;
+import org.apache.spark.sql.catalyst.expressions.Rand;
+import org.apache.spark.sql.catalyst.expressions.Randn;
 import org.apache.spark.sql.catalyst.optimizer.BuildRight$;
 import org.apache.spark.sql.catalyst.plans.FullOuter$;
 import org.apache.spark.sql.catalyst.plans.InnerLike;
@@ -188,6 +190,14 @@ public final class Steps {
 
     static boolean isRandom(SparkPlan step) {
         return step instanceof SampleExec || !step.expressions().forall(Expression::deterministic);
+    }
+
+    /** Whether it draws random numbers from a seed that the query may have given. */
+    public static boolean isSeeded(SparkPlan step) {
+        return step instanceof SampleExec
+                || Plans.expressions(step)
+                        .anyMatch(expression -> (expression instanceof Rand rand && !rand.hideSeed())
+                                || (expression instanceof Randn normal && !normal.hideSeed()));
     }
 
     /** Whether it would give the same rows if it ran again. An RDD is the application's own code. */

@@ -1,6 +1,7 @@
 package dev.tollgate.spark.run;
 
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Buckets;
 import dev.tollgate.spark.plan.Layout;
 import dev.tollgate.spark.plan.Leaf;
 import dev.tollgate.spark.plan.Plans;
@@ -56,12 +57,19 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
 
         private final transient SparkPlan plan;
         private final transient Map<String, SparkPlan> observers = new ConcurrentHashMap<>();
-        private final Layout layout;
+        private final transient boolean ignoresBuckets;
+        private final transient @Nullable SparkPlan byBucket;
+
+        /** That of its RDD, which Spark asks for only once. */
+        private volatile Layout layout;
+
         private transient volatile @Nullable Ready ready;
 
-        private Inner(SparkPlan plan, Layout layout) {
+        private Inner(SparkPlan plan, Layout layout, boolean ignoresBuckets, @Nullable SparkPlan byBucket) {
             this.plan = plan;
             this.layout = layout;
+            this.ignoresBuckets = ignoresBuckets;
+            this.byBucket = byBucket;
         }
 
         @Override
@@ -76,16 +84,25 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
 
     /** It has the plan's own partitions and order. */
     public static PlacedExec of(SparkPlan plan) {
-        return new PlacedExec(new Inner(plan, Layout.of(plan)));
+        return new PlacedExec(new Inner(plan, Layout.of(plan), false, null));
+    }
+
+    /** For a plan that shuffles where plain Spark's partitions follow buckets. {@code byBucket} is that plan, if it may run. */
+    public static PlacedExec ignoringBuckets(SparkPlan plan, @Nullable SparkPlan byBucket) {
+        return new PlacedExec(new Inner(plan, Layout.of(plan), true, byBucket));
     }
 
     /** It promises nothing about partitions or order. */
     public static PlacedExec regrouped(SparkPlan plan) {
-        return new PlacedExec(new Inner(plan, Layout.regrouped(plan)));
+        return new PlacedExec(new Inner(plan, Layout.regrouped(plan), false, null));
     }
 
     public SparkPlan plan() {
         return value.plan;
+    }
+
+    boolean ignoresBuckets() {
+        return value.ignoresBuckets;
     }
 
     @Override
@@ -170,12 +187,28 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
         if (ready != null) {
             return ready.rows();
         }
-        fixFiles(value.plan);
-        return new DeferredRdd(
-                sparkContext(),
-                () -> session()
-                        .withActive(() -> SQLExecution.withSQLConfPropagated(
-                                session(), () -> run(this::runForAnyCaller, PlacedExec::rdd))));
+        fixFiles(this);
+        SparkPlan byBucket = value.byBucket;
+        if (byBucket == null || !Buckets.anRddIsAsked()) {
+            return deferred(value.plan, value.ignoresBuckets);
+        }
+        value.layout = Layout.of(byBucket);
+        return deferred(byBucket, false);
+    }
+
+    private RDD<InternalRow> deferred(SparkPlan plan, boolean ignoresBuckets) {
+        return new DeferredRdd(sparkContext(), () -> {
+            RDD<InternalRow> rows = session()
+                    .withActive(() -> SQLExecution.withSQLConfPropagated(
+                            session(),
+                            () -> run(
+                                    statement -> statement.runKeepingPartitions(plan, this::checkForAnyCaller),
+                                    PlacedExec::rdd)));
+            if (ignoresBuckets || Samples.readsRegrouped(plan)) {
+                Samples.noteRegrouped(rows);
+            }
+            return rows;
+        });
     }
 
     /** Makes the rows before the statement that reads the cache holds a lease. */
@@ -213,6 +246,7 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
     private static void fixFiles(SparkPlan step) {
         if (step instanceof PlacedExec placed) {
             fixFiles(placed.plan());
+            Stream.ofNullable(placed.value.byBucket).forEach(PlacedExec::fixFiles);
             return;
         }
         if (step instanceof InMemoryTableScanExec cached) {
@@ -226,7 +260,7 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
     }
 
     public Statement statement() {
-        fixFiles(value.plan);
+        fixFiles(this);
         return new Statement(session(), observer -> value.observers.put(observer.name(), observer));
     }
 
@@ -235,10 +269,6 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
         RDD<InternalRow> rows = statement.rdd(result);
         Application.whenUnreachable(rows, statement.scratch::deleteAtHome);
         return rows;
-    }
-
-    private Statement.Result runForAnyCaller(Statement statement) {
-        return statement.runKeepingPartitions(value.plan, this::checkForAnyCaller);
     }
 
     private static boolean isCalledBy(Predicate<StackWalker.StackFrame> caller) {
