@@ -23,7 +23,9 @@ import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.AbstractFileSystem;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.util.ReflectionUtils;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.deploy.SparkHadoopUtil;
@@ -91,9 +93,23 @@ final class GuardedFileSystems {
         // Whoever holds one of the old ones may go on using it, so they are not closed.
         Object cache = staticField(FileSystem.class, "CACHE");
         synchronized (cache) {
-            ((Map<?, ?>) Failable.get(() -> FieldUtils.readField(cache, "map", true)))
-                    .values()
-                    .removeIf(files -> SUBCLASSES.containsKey(files.getClass()));
+            var made = ((Map<?, FileSystem>) Failable.get(() -> FieldUtils.readField(cache, "map", true))).values();
+            made.forEach(Failable.asConsumer(GuardedFileSystems::addToEarly));
+            made.removeIf(files -> SUBCLASSES.containsKey(files.getClass()));
+        }
+    }
+
+    /** An instance keeps its class. A local one makes its changes through an inner one, which can be replaced. */
+    private static void addToEarly(FileSystem files) throws IOException, ReflectiveOperationException {
+        if (files instanceof LocalFileSystem local
+                && !ProxyFactory.isProxyClass(local.getClass())
+                && local.getRaw().getClass() == RawLocalFileSystem.class) {
+            FileSystem plain = local.getRaw();
+            var inner = (FileSystem)
+                    guarded(plain.getClass()).getDeclaredConstructor().newInstance();
+            inner.initialize(plain.getUri(), plain.getConf());
+            inner.setWorkingDirectory(plain.getWorkingDirectory());
+            FieldUtils.writeField(local, "fs", inner, true);
         }
     }
 

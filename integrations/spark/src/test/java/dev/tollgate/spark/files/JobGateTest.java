@@ -16,6 +16,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.PathFilter;
 import org.apache.hadoop.fs.RawLocalFileSystem;
@@ -47,6 +48,7 @@ class JobGateTest {
     private static JavaSparkContext context;
     private static Path copied;
     private static FileSystem early;
+    private static FileSystem earlyLocal;
 
     private enum Reader {
         TEXT_FILE,
@@ -93,10 +95,17 @@ class JobGateTest {
         }
     }
 
+    /** No earlier test's session has had a subclass made of it. */
+    public static class EarlyFiles extends LocalFileSystem {}
+
     @BeforeAll
     static void start() throws IOException {
         early = new RawLocalFileSystem();
         early.initialize(URI.create("file:///"), new Configuration());
+        Configuration own = new Configuration();
+        own.setClass("fs.file.impl", EarlyFiles.class, FileSystem.class);
+        earlyLocal = FileSystem.newInstanceLocal(own);
+        earlyLocal.setWorkingDirectory(new org.apache.hadoop.fs.Path(lake.toString()));
         spark = LocalSpark.start(lake.resolve("warehouse"));
         context = JavaSparkContext.fromSparkContext(spark.sparkContext());
         context.broadcast(new byte[1]);
@@ -245,6 +254,29 @@ class JobGateTest {
         }
 
         assertThat(copied.toFile().list()).containsExactly("file");
+    }
+
+    @Test
+    void hadoopsLocalFilesFromBeforeTheSessionDoNotChangeOneOfSeveralCopies() throws IOException {
+        Files.writeString(copied.resolve("file"), "row");
+        var file = new org.apache.hadoop.fs.Path("copied/file");
+        var own = new org.apache.hadoop.fs.Path("own/early");
+        earlyLocal.copyFromLocalFile(file, own);
+
+        for (ThrowingCallable change : List.<ThrowingCallable>of(
+                () -> earlyLocal.create(file).close(),
+                () -> earlyLocal.createFile(file.suffix("2")).build().close(),
+                () -> earlyLocal.copyFromLocalFile(own, file.suffix("2")),
+                () -> earlyLocal.rename(own, file.suffix("2")),
+                () -> earlyLocal.rename(file, own.suffix("2")),
+                () -> earlyLocal.delete(file, false),
+                () -> earlyLocal.delete(file.getParent(), true))) {
+            assertThatThrownBy(change).hasMessageContaining("is kept at [fra, sin]");
+        }
+
+        assertThat(copied.toFile().list()).containsExactly("file");
+        assertThat(copied.resolve("file")).hasContent("row");
+        assertThat(lake.resolve("own/early")).hasContent("row");
     }
 
     @Test
