@@ -13,6 +13,7 @@ import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -26,15 +27,22 @@ import org.apache.spark.ml.util.FileSystemOverwrite;
 import org.apache.spark.ml.util.MLWriter;
 import org.apache.spark.sql.SparkSession;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.assertj.core.api.ThrowingConsumer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every write is refused, as it asks for admission, for the session's bad value. */
 class ModelSaveTest {
-    private static final String PIPELINE = "{\"class\":\"pyspark.ml.pipeline.Pipeline\"}";
+    private static final String PIPELINE = """
+            {"class":"pyspark.ml.pipeline.Pipeline","paramMap":{"stageUids":["own"]}}""";
+    private static final String VALIDATOR = """
+            {"class":"pyspark.ml.tuning.CrossValidatorModel","avgMetrics":[NaN],"persistSubModels":true,
+            "paramMap":{"estimatorParamMaps":[[{"value":"epm_a0","isJson":false}]]},"defaultParamMap":{"numFolds":2}}""";
 
     @TempDir
     static Path lake;
@@ -44,7 +52,12 @@ class ModelSaveTest {
 
     @BeforeAll
     static void start() {
-        spark = LocalSpark.withRules(lake, Map.of());
+        spark = LocalSpark.withRules(
+                lake,
+                Map.of(
+                        "spark.tollgate.folder.secret.path", lake + "/secret",
+                        "spark.tollgate.folder.secret.sites", "sin",
+                        "spark.tollgate.folder.secret.allowedSites", "sin"));
         spark.conf().set("spark.tollgate.value", "none");
         JobGate.addTo(spark.sparkContext(), Settings.of(spark.sparkContext().conf()));
     }
@@ -85,7 +98,94 @@ class ModelSaveTest {
 
         new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
         writeMetadata(PIPELINE);
-        assertRefusalLeaves("old", () -> new Tokenizer().save(model + "/stages/0"));
+        assertRefusalLeaves("old", () -> new Tokenizer().save(model + "/stages/0_own"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"estimator", "evaluator", "epm_a0", "subModels/fold1/0", "bestModel/stages/0_own"})
+    void aRefusalOfAPartThatTheMetadataListsUndoesTheSave(String part) throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata(VALIDATOR);
+        writeMetadata(model.resolve("bestModel"), PIPELINE);
+
+        assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/" + part + "/metadata"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "bestModel/stages/0_own/importance",
+                "bestModel/stages/1_other",
+                "bestModel/scores",
+                "subModels/scores",
+                "epm_a1"
+            })
+    void aRefusedWriteThatTheModelDoesNotNeedLeavesIt(String folder) throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata(VALIDATOR);
+        writeMetadata(model.resolve("bestModel"), PIPELINE);
+        writeMetadata(model.resolve("bestModel/stages/0_own"), "stage");
+
+        assertThatThrownBy(() -> spark.range(1).write().json(model + "/" + folder))
+                .isInstanceOf(PlacementException.class);
+
+        assertThat(model.resolve("bestModel/stages/0_own/metadata/part-0")).hasContent("stage");
+        assertThat(keptMetadata()).containsExactly("old");
+    }
+
+    @Test
+    void refusedMetadataLeavesAModelThatWasSavedWithoutAny() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        Path weights = Files.writeString(Files.createDirectory(model).resolve("weights"), "new");
+
+        assertThatThrownBy(() -> spark.range(1).write().json(model + "/metadata"))
+                .isInstanceOf(PlacementException.class);
+
+        assertThat(weights).hasContent("new");
+    }
+
+    @Test
+    void aRefusalBringsBackNoModelWhoseSuccessorWasMovedAway() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        ModelSave.undoneOnRefusal(new org.apache.hadoop.fs.Path("file:" + model + "/metadata"), () -> true);
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+
+        assertThatThrownBy(() -> spark.range(1).write().json(model + "/metadata"))
+                .isInstanceOf(PlacementException.class);
+
+        assertThat(model).doesNotExist();
+    }
+
+    @Test
+    void copiesOfAModelKeepItsLinksModesAndNames() throws IOException {
+        Files.createSymbolicLink(model.resolve("training"), secret().getParent());
+        Files.writeString(model.resolve("report-10:00"), "report");
+        Files.setPosixFilePermissions(model, PosixFilePermissions.fromString("rwx------"));
+        ThrowingConsumer<Path> isTheSame = copy -> {
+            assertThat(copy.resolve("training")).isSymbolicLink();
+            assertThat(copy.toFile().list()).containsExactlyInAnyOrder("metadata", "training", "report-10:00");
+            assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(copy)))
+                    .isEqualTo("rwx------");
+        };
+
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        assertThat(lastingCopies()[0].toPath().resolve("model")).satisfies(isTheSame);
+
+        assertThatThrownBy(() -> spark.range(1).count()).isInstanceOf(PlacementException.class);
+        assertThat(model).satisfies(isTheSame);
+    }
+
+    @Test
+    void aModelWithAHardLinkToStricterRowsIsNotCopied() throws IOException {
+        Path link = Files.createLink(model.resolve("metadata/_training"), secret());
+
+        assertRefusalLeaves("old", () -> new Tokenizer().write().overwrite().save(model.toString()));
+        assertThatThrownBy(() -> new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark))
+                .hasMessageContaining("secret may reach only [sin]");
+
+        assertThat(Files.isSameFile(link, secret())).isTrue();
+        assertThat(lastingCopies()).isEmpty();
+        Files.delete(link);
     }
 
     @Test
@@ -213,7 +313,15 @@ class ModelSaveTest {
     }
 
     private void writeMetadata(String text) throws IOException {
-        Files.writeString(Files.createDirectories(model.resolve("metadata")).resolve("part-0"), text);
+        writeMetadata(model, text);
+    }
+
+    private static void writeMetadata(Path folder, String text) throws IOException {
+        Files.writeString(Files.createDirectories(folder.resolve("metadata")).resolve("part-0"), text);
+    }
+
+    private static Path secret() throws IOException {
+        return Files.writeString(Files.createDirectories(lake.resolve("secret")).resolve("rows"), "row");
     }
 
     private void assertRefusalLeaves(String metadata, ThrowingCallable write) {

@@ -1,22 +1,18 @@
 package dev.tollgate.spark.run;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Residency;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.util.List;
-import java.util.Map;
 import java.util.UUID;
 import java.util.function.Supplier;
-import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.function.Failable;
-import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Path;
@@ -49,15 +45,6 @@ public final class ModelSave {
     /** Between that class and this one are a file system and its guard. */
     private static final int MOST_FRAMES_TO_OVERWRITE = 12;
 
-    /** The parts that PySpark's writers add, by the start of the class's name in the metadata. */
-    private static final Map<String, String> PYTHON_PARTS = Map.of(
-            "pyspark.ml.pipeline.",
-            "stages",
-            "pyspark.ml.tuning.",
-            "estimator|evaluator|bestModel|subModels|epm_.+",
-            "pyspark.ml.classification.OneVsRest",
-            "classifier|model_\\d+");
-
     private static final ThreadLocal<ModelSave> LAST = new ThreadLocal<>();
 
     /** What a query of the saving thread is to the save. */
@@ -69,6 +56,7 @@ public final class ModelSave {
 
     private final FileSystem files;
     private final Path model;
+    private final ModelCopies copies;
 
     /** It has a folder of the model's name, unless there was none before. */
     private final File backup =
@@ -90,6 +78,7 @@ public final class ModelSave {
         this.files = files;
         this.model = model;
         this.fromPython = fromPython;
+        copies = new ModelCopies(files, model);
     }
 
     /** A save, and that of each model within it, begins by asking whether its folder exists. */
@@ -160,60 +149,42 @@ public final class ModelSave {
 
     /** False for the save of a model that needs a copy of its own. */
     private boolean goesOnWith(Path inner, boolean withinWriter) {
+        if (hasWritten && !withinWriter && inner.equals(model)) {
+            return false;
+        }
         innerIsPart = hasPart(inner, withinWriter);
         return innerIsPart || (mayHavePart(inner) && !exists(inner));
     }
 
     private boolean mayHavePart(Path folder) {
-        String path = Folder.normal(folder);
-        String root = Folder.normal(model);
-        return fromPython
-                && path.startsWith(root)
-                && (hasUnknownParts()
-                        || isPythonsPart(StringUtils.substringBefore(path.substring(root.length()), "/")));
+        if (!fromPython || !holds(folder)) {
+            return false;
+        }
+        PythonParts parts = PythonParts.of(files, model);
+        return !parts.areKnown() || parts.around(folder).isPresent();
     }
 
-    private boolean hasUnknownParts() {
-        Path metadata = new Path(model, "metadata");
-        return fromPython
-                && !(exists(metadata) && Failable.get(() -> textOf(metadata)).contains("\"class\":\"pyspark.ml."));
-    }
-
+    /** A later write into the folder of a finished model must not undo its save, so a part from Python must be one that it lacks. */
     private boolean hasPart(Path folder, boolean withinWriter) {
-        String path = Folder.normal(folder);
-        String root = Folder.normal(model);
-        return path.startsWith(root)
+        return holds(folder)
                 && ((withinWriter && innerIsPart)
-                        || (fromPython
-                                && !exists(folder)
-                                && isPythonsPart(StringUtils.substringBefore(path.substring(root.length()), "/"))));
+                        || hasNothingFromPython()
+                        || (fromPython && PythonParts.of(files, model).lackThatOf(folder)));
     }
 
-    /** A later write into the folder of a finished model must not undo its save. */
-    private boolean isPythonsPart(String name) {
-        Path metadata = new Path(model, "metadata");
-        if (!exists(metadata)) {
-            return name.equals("metadata") || !exists(model);
-        }
-        String text = Failable.get(() -> textOf(metadata));
-        return PYTHON_PARTS.entrySet().stream()
-                .anyMatch(parts -> text.contains("\"class\":\"" + parts.getKey()) && name.matches(parts.getValue()));
+    private boolean hasNothingFromPython() {
+        return fromPython && !hasWritten && !exists(model);
     }
 
-    private String textOf(Path folder) throws IOException {
-        StringBuilder text = new StringBuilder();
-        for (FileStatus part : files.listStatus(folder, file -> file.getName().startsWith("part-"))) {
-            try (InputStream bytes = files.open(part.getPath())) {
-                text.append(new String(bytes.readAllBytes(), UTF_8));
-            }
-        }
-        return text.toString();
+    private boolean holds(Path folder) {
+        return Folder.normal(folder).startsWith(Folder.normal(model));
     }
 
     private void copyOldModel(Folders folders) {
         try {
             if (exists(model)) {
-                FileUtil.copy(files, model, oldModel(), false, files.getConf());
+                copies.checkHardLinks(folders);
+                copies.copyTo(oldModel());
                 if (fromPython) {
                     lastingCopy = copyBesideModel(folders);
                 }
@@ -235,8 +206,8 @@ public final class ModelSave {
         Path name = new Path(null, null, "./" + model.getName());
         folders.checkWrite(whole, folders.residencyUnder(model));
         try {
-            if (!FileUtil.copy(files, model, files, new Path(partial, name), false, files.getConf())
-                    || !files.rename(partial, whole)) {
+            copies.copyTo(new Path(partial, name));
+            if (!files.rename(partial, whole)) {
                 throw new IOException("It could not make " + whole + ".");
             }
         } finally {
@@ -250,7 +221,7 @@ public final class ModelSave {
     private void afterRefusal(Role role, Exception refusal) {
         boolean interrupted = Thread.interrupted();
         try {
-            if (role == Role.PART || (fromPython && !hasWritten && !exists(model))) {
+            if (role == Role.PART || hasNothingFromPython()) {
                 files.delete(model, true);
                 putOldModelBack();
             } else if (lastingCopy != null) {
@@ -274,8 +245,8 @@ public final class ModelSave {
     }
 
     private void putOldModelBack() throws IOException {
-        if (oldModel().exists()) {
-            FileUtil.copy(oldModel(), files, model, false, files.getConf());
+        if (Files.exists(oldModel().toPath(), LinkOption.NOFOLLOW_LINKS)) {
+            copies.copyFrom(oldModel());
         }
         if (lastingCopy != null && exists(model)) {
             files.delete(lastingCopy, true);
