@@ -9,7 +9,9 @@ The same held for [the processes of Python code](bug-NEW2362-python-script-outli
 
 **Right.** What a task has started ends with its lease. Java does not say which task a thread works for: a pool that one task starts may serve others.
 
-**What lost,** by argument. An inherited thread-local shows which task started a thread, but Spark and Hadoop start their shared threads from tasks too, so to interrupt those would break other work.
-To end the executor when such threads go on computing would do the same under a busy shared pool, and would miss a pool that was there before. Neither was built.
+**An attempt that failed.** An inherited thread-local marked the threads that a task had started, and the kill interrupted them. The expected failure then passed.
+But a task that was the first to use a static pool had started its thread, and the kill failed another caller's work there with `InterruptedException`. It was not kept.
+
+**What lost,** by argument. To end the executor when such threads go on computing would also break other work under a busy shared pool, and would miss a pool that was there before.
 
 **Expected failure.** `TaskWatchTest.aThreadThatATaskHasStartedIsStoppedWithItsLease`.

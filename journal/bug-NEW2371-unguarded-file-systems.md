@@ -6,6 +6,14 @@ A developer that was a model saw the first on real processes, in the `safety` tr
 
 **Cause.** The guard is a subclass. A final class can have none, and an instance keeps its class.
 
-**Right.** The session is refused. That was not built. For early instances it needs a way to tell a program's from Spark's own, which are in the same cache.
+**Right.** The change is refused.
+
+**What was fixed.** A local file system that Hadoop made before the session now has its inner one replaced by a guarded one. That covers `FileSystem.get` for local and NFS mounts.
+`JobGateTest.hadoopsLocalFilesFromBeforeTheSessionDoNotChangeOneOfSeveralCopies` shows it, and real PySpark's `delete` was refused.
+
+**What is left.** A final class, an early instance of another kind, such as HDFS's, and one that a program makes with `new` or takes from `getRaw`.
+
+**What lost,** by argument. To refuse the session would stop every program on a vendor's final class, and Spark's own early instances cannot be told from a program's.
+A wrapper around a final class would fail each cast to it, and stay in Hadoop's cache once closed. A Java agent could guard them all, but needs a new option on every driver and executor.
 
 **Expected failure.** `JobGateTest.aFileSystemFromBeforeTheSessionDoesNotChangeOneOfSeveralCopies`.

@@ -11,4 +11,4 @@ A reviewer that was a model found it in the fix of [NEW2278](bug-NEW2278-own-pyt
 **Attempt.** [A lasting copy](bug-NEW2374-refusal-in-a-python-writer-loses-a-model.md) keeps the old model, but not at its path. PySpark's `MLWriter.save` tells the JVM nothing when it ends.
 After a refusal that `ModelSave` does not see, the path may hold nothing, and only the driver's log names the copy.
 
-**Expected failure.** `ModelSaveTest.aLaterWriteOfAnyPythonWriterIsPartOfItsSave`.
+**Expected failures.** `ModelSaveTest.aLaterWriteOfAnyPythonWriterIsPartOfItsSave` and `aRefusedQueryOfAPipelinesOwnStageLeavesTheOldModelAtItsPath`.

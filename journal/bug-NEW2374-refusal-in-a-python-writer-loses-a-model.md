@@ -17,4 +17,4 @@ The copy is deleted only when the old model has been put back.
 **Cost.** Each overwrite by a Python writer, even one that succeeds, leaves a copy that the user must delete.
 
 **Tests.** `ModelSaveTest.aRefusedQueryOfAPipelinesOwnStageLosesNoModel`, `theOldModelOutlastsAnUnseenRefusalAndAFailedRetry` and `anOverwriteFromPythonIsRefusedIfNoCopyMayLieBesideTheModel`.
-The first used to ask for the old model at its own path. That is [NEW2372](bug-NEW2372-refusal-leaves-half-a-model.md).
+The first used to ask for the old model at its own path. That never passed, and is kept as an expected failure of [NEW2372](bug-NEW2372-refusal-leaves-half-a-model.md).
