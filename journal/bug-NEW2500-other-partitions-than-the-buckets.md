@@ -6,6 +6,7 @@ A developer that was a model found it while fixing [NEW2360](bug-NEW2360-late-sa
 
 **Cause.** Restricted sums are made folder by folder, and Spark keeps the RDD that it made for Arrow. Both have a shuffle's partitions in place of the buckets.
 Spark's samples of them are refused. `spark_partition_id`, `zipWithIndex` and a program's own seeded code are not. Nor is a sample by PySpark's RDD whose pickled functions exceed 1 MB, since those are broadcast.
+A sorted write of restricted sums has the shuffle's files too: a tester that was a model got 5 in place of 4, on real processes.
 
 **Right.** Plain Spark's partitions. No site may have all of some restricted tables, and to refuse all code that could look at a partition would refuse every RDD.
 

@@ -10,6 +10,8 @@ A refused write to `MODEL/stages/0_x/importance` put the older model back, or le
 **Fix.** A write is a part only if that proves the save unfinished. `PythonParts` reads which inner models the metadata lists, at any depth, and the write must lie in one of which nothing exists.
 Or else the save must have written nothing yet. A second overwrite of the path is a new save.
 
+**A wrong guess.** The first draft took the metadata to come first. Real PySpark showed that a validator saves the models in its grid before it.
+
 **Cost.** The second write of a custom stage is now treated as that of any custom writer. It waits for room, and another refusal leaves the old model only in its lasting copy, which is [NEW2372](bug-NEW2372-refusal-leaves-half-a-model.md).
 An unrelated write into a stage's folder waits too.
 

@@ -133,6 +133,15 @@ class ModelSaveTest {
         assertThat(keptMetadata()).containsExactly("old");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"metadata", "epm_a1/metadata"})
+    void aValidatorSavesItsGridBeforeItsMetadata(String part) throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata(model.resolve("epm_a0"), "stage");
+
+        assertRefusalLeaves("old", () -> spark.range(1).write().json(model + "/" + part));
+    }
+
     @Test
     void refusedMetadataLeavesAModelThatWasSavedWithoutAny() throws IOException {
         new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);

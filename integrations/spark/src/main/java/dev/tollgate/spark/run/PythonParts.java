@@ -13,14 +13,17 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 
-/** The inner models that one of PySpark's own writers saves after its metadata. The model cannot be loaded without each. */
+/** The inner models that one of PySpark's own writers lists in its metadata. The model cannot be loaded without each. */
 record PythonParts(FileSystem files, Path model, JsonNode metadata) {
+    private static final String OF_GRID = "epm_";
+
     /** Python writes a metric that is no number as NaN. */
     private static final JsonMapper JSON = JsonMapper.builder()
             .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -45,10 +48,27 @@ record PythonParts(FileSystem files, Path model, JsonNode metadata) {
 
     /** Whether the folder lies in a part, or a part's part, of which nothing exists yet. That proves the save to be unfinished. */
     boolean lackThatOf(Path folder) {
+        if (metadata.isMissingNode()) {
+            return Failable.getAsBoolean(() -> followsGrid(folder));
+        }
         return around(folder)
                 .filter(part -> !Failable.getAsBoolean(() -> files.exists(part))
                         || of(files, part).lackThatOf(folder))
                 .isPresent();
+    }
+
+    /** A validator saves the models in its grid of parameters before its metadata. */
+    private boolean followsGrid(Path folder) throws IOException {
+        String name = StringUtils.substringBefore(
+                Folder.normal(folder).substring(Folder.normal(model).length()), "/");
+        if (!(name.equals("metadata") || name.startsWith(OF_GRID))
+                || !files.exists(model)
+                || files.exists(new Path(model, name))) {
+            return false;
+        }
+        FileStatus[] saved = files.listStatus(model);
+        return saved.length > 0
+                && Stream.of(saved).allMatch(part -> part.getPath().getName().startsWith(OF_GRID));
     }
 
     private List<String> names() {
