@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
-import dev.tollgate.replay.world.Heirs;
 import dev.tollgate.replay.world.Scheduler;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -147,6 +147,32 @@ class BaselinesTest {
         assertThat(run.ends).isEqualTo(Map.of("small", 1.0, "first", 2.0, "second", 12.0));
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void aResizeComesAsMuchLaterAsItsQueryHasWaited(Baseline baseline) {
+        Watched run = replayAShrinkBesideAFullSite(baseline, 60);
+
+        assertThat(run.starts.get("large")).isGreaterThanOrEqualTo(10);
+        assertThat(run.starts.get("small")).isCloseTo(run.starts.get("large") + 3, within(1e-3));
+        assertThat(run.endedAt("large")).isEqualTo(run.starts.get("small"));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aRefusedQueryIsNotResized(Baseline baseline) {
+        assertThat(replayAShrinkBesideAFullSite(baseline, 0).starts).containsOnlyKeys("busy");
+    }
+
+    private static Watched replayAShrinkBesideAFullSite(Baseline baseline, double maxWaitS) {
+        TraceLine large = line("large", 1, 5, null, 90, 0);
+        TraceLine small = line("small", 4, 5, null, 10, 0);
+        return replay(
+                baseline,
+                line("busy", 0, 10, null, 80, 0),
+                large.withQuery(large.query().withMaxWaitS(maxWaitS)),
+                small.withQuery(small.query().withReplaces("large")));
+    }
+
     @Test
     void lossesAreRefusedRatherThanIgnored() {
         assertThatThrownBy(() -> ReplayOptions.named("fair").withLosses(List.of(Loss.parse("a@1+1", true)), false))

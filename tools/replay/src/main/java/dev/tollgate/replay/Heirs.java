@@ -1,4 +1,4 @@
-package dev.tollgate.replay.world;
+package dev.tollgate.replay;
 
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
@@ -9,30 +9,30 @@ import java.util.Map;
  * The running queries that have replaced another. Several lines of a trace replace one ID if a cluster refused all but the
  * last. A replay may admit an earlier one, and the next then replaces that.
  */
-public final class Heirs {
+final class Heirs {
     private final Map<String, String> heirOf = new HashMap<>();
     private final Map<String, String> namedBy = new HashMap<>();
 
     /** The ID that the holder of that one has now. */
-    public String latest(String id) {
+    String latest(String id) {
         return heirOf.getOrDefault(id, id);
     }
 
     /** The line as its holder would send it now. */
-    public TraceLine asSent(TraceLine line) {
+    TraceLine asSent(TraceLine line) {
         String heir = heirOf.get(line.query().replaces());
         return heir == null ? line : line.withQuery(line.query().withReplaces(heir));
     }
 
     /** Takes the query as the trace has it. */
-    public void admitted(Query query) {
+    void admitted(Query query) {
         if (query.replaces() != null) {
             heirOf.put(query.replaces(), query.id());
             namedBy.put(query.id(), query.replaces());
         }
     }
 
-    public void released(String id) {
+    void released(String id) {
         heirOf.remove(namedBy.remove(id), id);
     }
 }
