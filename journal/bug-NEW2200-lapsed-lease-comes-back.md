@@ -13,7 +13,7 @@ If none takes the admission and some were not tried, the replica [stops](../docs
 
 **What failed.** The first version kept the shares' low marks in the ledger, and the simulation's restored twin rightly differed. Each batch now reports its own.
 
-**Cost.** A search holds up that replica for as long as 32 restarts at most. An admission that the old leader also refused, in a race with an expiry or a loss of room, can stop a replica needlessly, and then every upgraded replica of the cell. No format changes.
+**Cost.** A search holds up that replica for as long as 32 restarts at most, and [can be repeated](bug-NEW2492-repeated-searches-stall-an-upgrade.md). An admission that the old leader also refused, in a race with an expiry or a loss of room, can stop a replica needlessly, and then every upgraded replica of the cell. No format changes.
 
 **What is left.**
 

@@ -11,3 +11,5 @@ Found by a tester that was a model, on a real cluster's history. `replay --polic
 **Test.** `BaselinesTest.aResizeComesAsMuchLaterAsItsQueryHasWaited` and `aRefusedQueryIsNotResized`, which failed without the fix.
 
 **Cost.** None.
+
+**Run again.** The first case holds.

@@ -99,6 +99,11 @@ public final class OtherReadings {
         return lines != null && !anyHasLost && lines.areAllAmongFirst(rounds() * perRound);
     }
 
+    /** Of those in memory. The rest of them have lost, or go on like the replica's own ledger. */
+    public boolean anyIsLeft() {
+        return !readings.isEmpty();
+    }
+
     /** Takes that round's readings in place of the present ones. They need the log from the checkpoint on. */
     public void beginRound(int round) {
         LinesInDoubt doubted = requireNonNull(lines);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,27 @@ class ProvenDaysTest {
         prove(day, day == 40 ? 40 : 41);
 
         assertThat(cells.ledger.books().dateCorrections()).isEqualTo(expected);
+    }
+
+    @Test
+    @KnownBug("NEW2493")
+    void aFounderThatWasBehindIsCorrectedThoughItIsSetRightInTwoSteps() {
+        cells = new TwoCells(FeatureLevel.FOUR);
+        cells.dateMs = 10 * DAY_MS;
+        prove(10, 40);
+        spend("early", 1);
+        long early = cells.ledger.books().lastSeq();
+
+        for (int day = 39; day <= 40; day++) {
+            cells.dateMs = day * DAY_MS;
+            prove(day, 40);
+        }
+
+        assertThat(cells.ledger.books().dateCorrections().stream()
+                        .filter(correction -> correction.afterSeq() < early)
+                        .mapToLong(DateCorrection::byMs)
+                        .sum())
+                .isEqualTo(30 * DAY_MS);
     }
 
     @Test

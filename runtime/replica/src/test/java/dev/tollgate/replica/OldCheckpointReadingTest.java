@@ -42,6 +42,7 @@ import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +67,7 @@ class OldCheckpointReadingTest implements Consensus.Listener {
     Path root;
 
     private final BlockingQueue<Applied> applied = new LinkedBlockingQueue<>();
+    private final AtomicInteger replacedHistories = new AtomicInteger();
     private volatile Throwable fault;
     private DataFolder data;
     private Consensus consensus;
@@ -170,6 +172,49 @@ class OldCheckpointReadingTest implements Consensus.Listener {
                 TestCell.awaitTrue(() -> fault != null || upgraded.leadingTerm() != Consensus.NOT_LEADING);
                 assertThat(fault).isNull();
                 assertThat(upgraded.history().find("small")).isNotNull();
+            }
+        }
+    }
+
+    @Test
+    void aSearchIsNotRepeatedOnceEveryReadingHasComeToAgree() throws Exception {
+        assertThat(searchesForThreeRefusals(true)).isOne();
+    }
+
+    @Test
+    @KnownBug("NEW2492")
+    void aSearchIsNotRepeatedWhileTheReadingsStillDiffer() throws Exception {
+        assertThat(searchesForThreeRefusals(false)).isOne();
+    }
+
+    private int searchesForThreeRefusals(boolean linesEnd) throws Exception {
+        data = new DataFolder(root.resolve("data"), Identity.of(CHARTER, "b"));
+        try (var claim = data.claim()) {
+            try (Consensus old = found()) {
+                for (int line = 0; line < 6; line++) {
+                    admit("old" + line, "t", 1, null);
+                    admit("line" + line, "t", 2, "old" + line);
+                }
+                checkpoint();
+                admit("busy", "t", 37.5, null);
+                apply(new Entry.Complete("busy", null));
+                for (int line = 0; linesEnd && line < 6; line++) {
+                    apply(new Entry.Complete("old" + line, null));
+                    apply(new Entry.Complete("line" + line, null));
+                }
+                apply(new Entry.TermOver(0, Long.MAX_VALUE));
+                admit("filler", "other", 100, null);
+                for (int race = 0; race < 3; race++) {
+                    assertThat(apply(admission("late" + race, "other", SITE_CORES, null))
+                                    .outcomes()
+                                    .get(0))
+                            .isInstanceOf(Outcome.Refused.class);
+                }
+            }
+            CheckpointForgery.dropStaleShares(data);
+            replacedHistories.set(0);
+            try (Consensus upgraded = lead()) {
+                return replacedHistories.get();
             }
         }
     }
@@ -363,7 +408,9 @@ class OldCheckpointReadingTest implements Consensus.Listener {
     public void leadChanged() {}
 
     @Override
-    public void historyReplaced() {}
+    public void historyReplaced() {
+        replacedHistories.incrementAndGet();
+    }
 
     @Override
     public void entryWanted() {}

@@ -250,11 +250,13 @@ final class LedgerMachine extends BaseStateMachine {
             return step;
         }
         isBetweenReadings = true;
+        boolean anyDiffers = false;
         for (int round = 0; better == null && round < readings.rounds(); round++) {
             readings.beginRound(round);
             reopen();
             applyAgain(entry.getIndex(), true);
             better = readings.betterThan(state.ledger, step.applied.outcomes());
+            anyDiffers |= readings.anyIsLeft();
         }
         if (better != null) {
             reading = better;
@@ -264,6 +266,8 @@ final class LedgerMachine extends BaseStateMachine {
             AdmissionInDoubt.stopFor(requireNonNull(doubted), data);
             readings.giveUpLog();
             LoggerFactory.getLogger(LedgerMachine.class).warn("The admission of {} is given up, as ordered.", doubted);
+        } else if (!anyDiffers) {
+            readings.settle();
         }
         isBetweenReadings = false;
         listener.historyReplaced();
