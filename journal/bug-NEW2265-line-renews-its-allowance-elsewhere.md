@@ -9,7 +9,7 @@ A developer that was a model found it while fixing [NEW2001](bug-NEW2001-replace
 **Fix.** A replacement's lease lists the sites where its line could read, and how many queries came before it. Before its first read, a relay asks the relays at those sites (`LineQuestion`), hop by hop, since only neighbours may call each other.
 Each stops the earlier queries' reads, and says what they got.
 
-**What failed.** At first, a replacement's sites shared what was left by their parts of its bill. A tester that was a model showed that this refuses an honest query at one site once another has finished. It was undone, which left [NEW2328](bug-NEW2328-sites-share-no-remainder.md).
+**What failed.** At first, a replacement's sites shared what was left by their parts of its bill. A tester that was a model showed that this refuses an honest query at one site once another has finished. It was undone, which leaves [NEW2328](bug-NEW2328-sites-share-no-remainder.md).
 
 **What lost,** by argument. No credit for a move would bill a query twice for data that it never read. Counting at the sender fails when the query also changes its copy.
 Counting what was charged, and not what was delivered, would refuse a query that is moved in the middle of a large read.

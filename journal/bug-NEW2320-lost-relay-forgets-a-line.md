@@ -5,7 +5,7 @@ Status: open
 A model found it as what the fix of [NEW2265](bug-NEW2265-line-renews-its-allowance-elsewhere.md) leaves.
 
 A query reads ahead on spare bandwidth. Its relay is then lost, restarted or out of reach over the fewest links, and the query is moved. It reads again on its credit, which no budget sees.
-The same holds for what a replacement reads at [its own other sites](bug-NEW2328-sites-share-no-remainder.md). A relay also forgets a line once 20,000 other queries have ended there.
+A relay also forgets a line once 20,000 other queries have ended there.
 
 **Cause.** Only that relay's memory has the count, as in [KN45](bug-KN45-restart-renews-an-allowance.md).
 

@@ -69,21 +69,6 @@ final class Allowances {
         return usd;
     }
 
-    /** By the dearest route to each site that reads for money. */
-    Map<String, Double> slackUsdBySite(Map<String, Double> usdPerByte) {
-        Map<String, Double> usd = new HashMap<>();
-        routes.forEach((transfer, shares) -> shares.keySet()
-                .forEach(route -> usd.merge(
-                        transfer.site,
-                        SLACK_BYTES
-                                * links(route).stream()
-                                        .mapToDouble(link -> usdPerByte.getOrDefault(link, 0.0))
-                                        .sum(),
-                        Math::max)));
-        usd.values().removeIf(worth -> worth == 0);
-        return usd;
-    }
-
     private double weighed(Map<String, Double> weights) {
         return bytesByLink.entrySet().stream()
                 .mapToDouble(link -> link.getValue() * weights.getOrDefault(link.getKey(), 1.0))

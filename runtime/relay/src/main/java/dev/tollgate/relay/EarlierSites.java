@@ -35,23 +35,20 @@ final class EarlierSites {
             Lease.Line line,
             String here,
             Estate estate,
-            Function<LineQuestion, Future<LineQuestion.Spent>> relays,
+            Function<LineQuestion, Future<Double>> relays,
             long longestWaitMs) {
         if (round.isComplete()) {
             round = Future.join(line.sites().stream()
                     .filter(site -> !site.equals(here) && !usdBySite.containsKey(site))
-                    .map(site -> relays.apply(question(line, here, site, estate))
-                            .map(spent -> usdBySite.put(site, spent.earlierUsd())))
+                    .map(site -> relays.apply(
+                                    new LineQuestion(line.first(), line.replacements(), way(here, site, estate)))
+                            .map(usd -> usdBySite.put(site, usd)))
                     .toList());
         }
         if (firstRound == null) {
             firstRound = round.timeout(longestWaitMs, TimeUnit.MILLISECONDS).otherwiseEmpty();
         }
         return firstRound;
-    }
-
-    static LineQuestion question(Lease.Line line, String from, String to, Estate estate) {
-        return new LineQuestion(line.first(), line.replacements(), way(from, to, estate));
     }
 
     /** Over the fewest links, without its start. If this relay knows of none, the link may be newer than its topology. */

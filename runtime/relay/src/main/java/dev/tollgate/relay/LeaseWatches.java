@@ -41,26 +41,19 @@ final class LeaseWatches {
         return allowed.map(yes -> permits.trafficOf(holder.id()).linkBytes());
     }
 
-    /** Stops the reads of the line's earlier queries, and returns the worth of what the line has read here. */
-    LineQuestion.Spent closeBefore(LineQuestion asker) {
-        LineQuestion.Spent spent = permits.closeBefore(asker);
+    /** Stops the reads of the line's earlier queries, and returns the worth of what they have read here. */
+    double closeBefore(LineQuestion asker) {
+        double usd = permits.closeBefore(asker);
         step();
-        return spent;
+        return usd;
     }
 
     /** Completes when the permit may be charged. */
-    Future<?> askEarlierSites(Permit permit, Function<LineQuestion, Future<LineQuestion.Spent>> relays) {
+    Future<?> askEarlierSites(Permit permit, Function<LineQuestion, Future<Double>> relays) {
         Lease.Line line = permit.bill.line();
         return line == null
                 ? Future.succeededFuture()
                 : permit.traffic.earlierSites.ask(line, permit.site, topologies.estate(), relays, lineWaitMs);
-    }
-
-    /** Call it once a read has been charged. It fails if the line cannot pay for that and the query's reads at other sites. */
-    Future<?> askOtherSites(
-            Permit permit, Permit.Route route, Function<LineQuestion, Future<LineQuestion.Spent>> relays) {
-        return route.confirm(line -> permit.otherSites.ask(
-                site -> relays.apply(EarlierSites.question(line, permit.site, site, topologies.estate())), lineWaitMs));
     }
 
     synchronized void step() {

@@ -23,10 +23,6 @@ final class LineSpending {
         return earlierUsd;
     }
 
-    synchronized double chargedUsd(long query) {
-        return query == latest ? chargedUsd : 0;
-    }
-
     synchronized boolean isClosed(long query) {
         return query < latest;
     }

@@ -6,7 +6,6 @@ import dev.tollgate.model.Query;
 import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.relay.hop.ReadRoute;
 import dev.tollgate.relay.hop.Slots;
-import io.vertx.core.Future;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -16,7 +15,6 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -31,8 +29,6 @@ final class Permit {
 
     final Bill bill;
     private final Map<String, Double> usdPerByte;
-    private final double allowedUsd;
-    final OtherSites otherSites;
     private final double rank;
     final String site;
     private final long allowedBytes;
@@ -113,30 +109,13 @@ final class Permit {
             if (!links.isEmpty() && !traffic.tryCharge(bytes, allowedBytes)) {
                 throw ReadRefusal.beyondAllowance(id, allowedBytes, "to " + site);
             }
-            if (!bill.spent.trySpend(bill.place(), usd(bytes), mostUsd(0))) {
+            if (!bill.spent.trySpend(bill.place(), usd(bytes), leftUsd() + usd(Allowances.SLACK_BYTES))) {
                 traffic.refund(bytes);
-                throw beyondBills();
+                throw new ReadRefusal(
+                        ReadRefusal.BEYOND_ALLOWANCE,
+                        id
+                                + " and the queries that it replaced would read more than they were billed for. Submit one that replaces it, and count in its gb what they have read.");
             }
-        }
-
-        /**
-         * Fails if what has been charged here does not fit beside what {@code elsewhere} gives for the query's other sites. They
-         * are asked only if the line has less left than the query's allowances are worth, as after reading ahead on spare.
-         */
-        Future<?> confirm(Function<Lease.Line, Future<Double>> elsewhere) {
-            Lease.Line line = bill.line;
-            if (line == null || otherSites.count() == 0 || usd(1) == 0 || mostUsd(0) >= allowedUsd) {
-                return Future.succeededFuture();
-            }
-            double chargedUsd = bill.spent.chargedUsd(bill.place());
-            return elsewhere
-                    .apply(line)
-                    .compose(usd ->
-                            chargedUsd <= mostUsd(usd) ? Future.succeededFuture() : Future.failedFuture(beyondBills()));
-        }
-
-        private double mostUsd(double elsewhereUsd) {
-            return leftUsd(elsewhereUsd) + usd(Allowances.SLACK_BYTES);
         }
 
         private double usd(long bytes) {
@@ -180,10 +159,6 @@ final class Permit {
         Allowances allowances = new Allowances(query, placement, scale);
         allowedBytes = allowances.atSite(site);
         usdPerByte = allowances.usdPerByte(placement.usd(), prices);
-        allowedUsd = Allowances.MARGIN * placement.usd();
-        Map<String, Double> slackUsd = bill.line == null ? new HashMap<>() : allowances.slackUsdBySite(usdPerByte);
-        slackUsd.remove(site);
-        otherSites = new OtherSites(slackUsd);
         Map<String, Long> needs = placement.needs(query).kbps();
         allowances.routes.forEach((transfer, shares) -> {
             if (transfer.site().equals(site)) {
@@ -195,19 +170,12 @@ final class Permit {
         });
     }
 
-    private ReadRefusal beyondBills() {
-        return new ReadRefusal(
-                ReadRefusal.BEYOND_ALLOWANCE,
-                id
-                        + " and the queries that it replaced would read more than they were billed for. Submit one that replaces it, and count in its gb what they have read.");
-    }
-
-    /** What the query's predecessors and its other sites have left. It is negative once the former have used this site's slack. */
-    private double leftUsd(double elsewhereUsd) {
+    /** What the query's predecessors have left. It is negative once they have used this site's slack. */
+    private double leftUsd() {
         if (bill.line == null) {
             return Double.POSITIVE_INFINITY;
         }
-        return Math.max(0, Allowances.MARGIN * bill.line.billedUsd() - traffic.earlierSites.usd() - elsewhereUsd)
+        return Math.max(0, Allowances.MARGIN * bill.line.billedUsd() - traffic.earlierSites.usd())
                 - bill.spent.closeBefore(bill.place());
     }
 
@@ -242,7 +210,6 @@ final class Permit {
     /** A generous estimate, with its {@link LeaseWatch}. */
     long heapBytes() {
         return 3072
-                + 256L * otherSites.count()
                 + routes.values().stream()
                         .flatMap(List::stream)
                         .mapToLong(route -> 256 * (1L + route.links.size()))

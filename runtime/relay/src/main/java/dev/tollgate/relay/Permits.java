@@ -53,9 +53,8 @@ final class Permits {
         }
     }
 
-    synchronized LineQuestion.Spent closeBefore(LineQuestion asker) {
-        LineSpending line = keptLonger(asker.first()).line;
-        return new LineQuestion.Spent(line.closeBefore(asker.replacements()), line.chargedUsd(asker.replacements()));
+    synchronized double closeBefore(LineQuestion asker) {
+        return keptLonger(asker.first()).line.closeBefore(asker.replacements());
     }
 
     private Traffic keptLonger(String id) {

@@ -7,21 +7,14 @@ import dev.tollgate.relay.hop.ReadRefusal;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * A reader's request, on its way along a route of its permit, and charged to its query.
  *
  * @param over completes when the reader is gone
- * @param otherSites fails if a charge on that route does not fit beside the query's reads at other sites
  */
-record PermittedRead(
-        Forwarder forwarder,
-        HttpServerRequest request,
-        String path,
-        Future<Void> over,
-        Function<Permit.Route, Future<?>> otherSites) {
+record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path, Future<Void> over) {
     /** About what a request and its answer's headers put on a link, besides the reader's own text. */
     private static final int REQUEST_BYTES = 256;
 
@@ -64,8 +57,6 @@ record PermittedRead(
                 })
                 .map(content -> versioned(content, read))
                 .map(content -> charged(content, content.dataBytes(read), route))
-                .compose(content ->
-                        content.dataBytes(read) == 0 ? Future.succeededFuture(content) : confirmed(content, route))
                 .andThen(opened ->
                         route.opened(opened.succeeded() ? opened.result().dataBytes(read) : 0));
     }
@@ -79,15 +70,6 @@ record PermittedRead(
             throw new ReadRefusal(502, "A relay on the route cannot check the file's version. Upgrade it.");
         }
         return content;
-    }
-
-    /** Closing the content gives its charge back. */
-    private Future<Content> confirmed(Content content, Permit.Route route) {
-        return otherSites.apply(route).map(content).andThen(answer -> {
-            if (answer.failed()) {
-                content.body().close();
-            }
-        });
     }
 
     private Content charged(Content content, long bytes, Permit.Route route) {

@@ -113,13 +113,7 @@ final class ReadEndpoints {
                     pump.faulted().onSuccess(fault -> held.permit().traffic.countFault());
                     held.watch().guard(pump);
                     if (!pump.over().isComplete()) {
-                        pump.send(new PermittedRead(
-                                        forwarder,
-                                        request,
-                                        file.group("path"),
-                                        pump.over(),
-                                        route -> askOtherSites(held.permit(), route))
-                                .open(routes));
+                        pump.send(new PermittedRead(forwarder, request, file.group("path"), pump.over()).open(routes));
                     }
                     return pump;
                 })
@@ -131,11 +125,6 @@ final class ReadEndpoints {
         return asked.isComplete()
                 ? Future.succeededFuture(held)
                 : onThisLoop(asked).map(held);
-    }
-
-    private Future<?> askOtherSites(Permit permit, Permit.Route route) {
-        Future<?> asked = leases.askOtherSites(permit, route, forwarder::ask);
-        return asked.isComplete() ? asked : onThisLoop(asked);
     }
 
     private boolean hasJustWoken() {

@@ -13,7 +13,6 @@ import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.IOException;
 import java.io.InputStream;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,8 +22,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query at b has paid $1 for the 4 MB of the one file. Its replacement at c declares them again. */
 @Timeout(60)
@@ -99,50 +96,6 @@ class MovedLineTest {
         assertThat(rig.get("c", "moved" + FILE).statusCode()).isEqualTo(402);
     }
 
-    /** The line has $1.25 and has spent $0.75, which leaves 2 MB, and 256 KiB at each site. */
-    @Test
-    void theSitesOfOneReplacementShareWhatItsLineHasLeft() throws Exception {
-        splitAfterReading(3_000_000);
-
-        assertThat(status("b", "split", 0, 1_800_000)).isEqualTo(206);
-        assertThat(status("c", "split", 2_000_000, 1_800_000)).isEqualTo(402);
-        assertThat(status("c", "split", 2_000_000, 700_000)).isEqualTo(206);
-        assertThat(status("b", "split", 2_700_000, 100_000)).isEqualTo(402);
-    }
-
-    @Test
-    void sitesThatReadAtOnceDoNotBothGetWhatIsLeft() throws Exception {
-        splitAfterReading(3_000_000);
-
-        var reads = Stream.of("b", "c")
-                .map(site -> rig.http.sendAsync(
-                        rig.request(site, "split" + FILE)
-                                .header("Range", "bytes=2000000-3799999")
-                                .build(),
-                        BodyHandlers.discarding()))
-                .toList();
-
-        assertThat(reads.stream().map(read -> read.join().statusCode()))
-                .contains(402)
-                .isSubsetOf(206, 402);
-    }
-
-    @ParameterizedTest
-    @ValueSource(strings = {"b", "c"})
-    void oneSiteMayReadAllThatIsLeft(String site) throws Exception {
-        splitAfterReading(3_000_000);
-
-        assertThat(status(site, "split", 2_000_000, 2_000_000)).isEqualTo(206);
-    }
-
-    @Test
-    void aReplacementReadsOnThoughOneOfItsSitesIsLost() throws Exception {
-        splitAfterReading(3_000_000);
-        rig.relays.get("c").close();
-
-        assertThat(status("b", "split", 2_000_000, 2_000_000)).isEqualTo(206);
-    }
-
     @Test
     void theQuestionGoesOnlyOverLinks() {
         List<Site> sites = Stream.of("a", "b", "c", "d")
@@ -154,18 +107,6 @@ class MovedLineTest {
 
         assertThat(EarlierSites.way("a", "d", chain)).containsExactly("b", "c", "d");
         assertThat(EarlierSites.way("a", "newer", chain)).containsExactly("newer");
-    }
-
-    /** The replacement declares 2 MB at each of b and c, and pays nothing more. */
-    private void splitAfterReading(int bytes) throws Exception {
-        assertThat(status("b", "first", 0, bytes)).isEqualTo(206);
-        rig.admit("split", 0.004, ThreeRelays.FAST_KBPS, 60, "ab", "ac");
-        rig.bill("split", 1, new Lease.Line("first", 1, 1, List.of("b")));
-    }
-
-    private int status(String site, String id, int from, int bytes) throws Exception {
-        return rig.get(site, id + FILE, "Range", "bytes=" + from + "-" + (from + bytes - 1))
-                .statusCode();
     }
 
     private void moveToC(double billedUsd) {

@@ -21,8 +21,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
-import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in every route through it. It fetches from the stop before, and serves the stop after. */
@@ -57,11 +57,11 @@ public final class Forwarder {
     private final Neighbours neighbours;
     private final Closures closures;
     private final @Nullable SharedLinks links;
-    private final Function<LineQuestion, LineQuestion.Spent> lines;
+    private final ToDoubleFunction<LineQuestion> lines;
 
     /** A worker's, which holds each flow to the rate in its route. */
     public Forwarder(Vertx vertx, @Nullable Tls tls, Supplier<NodeConfig> config, Origin origin, Limits limits) {
-        this(vertx, tls, config, origin, limits, null, question -> new LineQuestion.Spent(0, 0));
+        this(vertx, tls, config, origin, limits, null, question -> 0);
     }
 
     /** With {@code links}, the rate in a route is a floor, and the rest of each link is shared out. */
@@ -72,7 +72,7 @@ public final class Forwarder {
             Origin origin,
             Limits limits,
             @Nullable SharedLinks links,
-            Function<LineQuestion, LineQuestion.Spent> lines) {
+            ToDoubleFunction<LineQuestion> lines) {
         this.lines = lines;
         this.links = links;
         this.vertx = vertx;
@@ -111,7 +111,7 @@ public final class Forwarder {
             if (question != null) {
                 ask(question)
                         .onComplete(
-                                spent -> LineQuestion.answer(request.response(), spent),
+                                usd -> LineQuestion.answer(request.response(), usd),
                                 fault -> ReadRefusal.send(fault, request.response()));
             } else if (request.method().equals(HttpMethod.OPTIONS)) {
                 if (report == null) {
@@ -126,8 +126,10 @@ public final class Forwarder {
         }
     }
 
-    public Future<LineQuestion.Spent> ask(LineQuestion question) {
-        return question.way().isEmpty() ? Future.succeededFuture(lines.apply(question)) : question.passOn(neighbours);
+    public Future<Double> ask(LineQuestion question) {
+        return question.way().isEmpty()
+                ? Future.succeededFuture(lines.applyAsDouble(question))
+                : question.passOn(neighbours);
     }
 
     private void forward(HttpServerRequest request, ReadRoute route) {

@@ -3,7 +3,6 @@ package dev.tollgate.relay.hop;
 import dev.tollgate.formats.Binary;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpClientResponse;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
@@ -14,7 +13,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks a relay for the worth of what a line's queries have read at its site. Only neighbours may call each other, so
+ * Asks a relay for the worth of what a line's earlier queries have read at its site. Only neighbours may call each other, so
  * it is passed along links.
  *
  * @param first the ID that names the line
@@ -24,16 +23,7 @@ import org.jspecify.annotations.Nullable;
 public record LineQuestion(String first, long replacements, List<String> way) {
     private static final String HEADER = "Tollgate-Line";
     private static final String ANSWER_HEADER = "Tollgate-Line-Usd";
-    private static final String OWN_HEADER = "Tollgate-Query-Usd";
     private static final long TIMEOUT_MS = 30_000;
-
-    /**
-     * The answer.
-     *
-     * @param earlierUsd by the queries before the one that asks
-     * @param ownUsd by that one, with all of its open reads
-     */
-    public record Spent(double earlierUsd, double ownUsd) {}
 
     static @Nullable LineQuestion of(HttpServerRequest request) {
         String header = request.getHeader(HEADER);
@@ -44,15 +34,14 @@ public record LineQuestion(String first, long replacements, List<String> way) {
         }
     }
 
-    static void answer(HttpServerResponse response, Spent spent) {
+    static void answer(HttpServerResponse response, double usd) {
         response.setStatusCode(204)
-                .putHeader(ANSWER_HEADER, Double.toString(spent.earlierUsd))
-                .putHeader(OWN_HEADER, Double.toString(spent.ownUsd))
+                .putHeader(ANSWER_HEADER, Double.toString(usd))
                 .end();
     }
 
     /** A relay of 0.4.0 keeps no such count. */
-    Future<Spent> passOn(Neighbours neighbours) {
+    Future<Double> passOn(Neighbours neighbours) {
         LineQuestion rest = new LineQuestion(first, replacements, List.copyOf(way.subList(1, way.size())));
         RequestOptions options = new RequestOptions()
                 .setMethod(HttpMethod.OPTIONS)
@@ -66,12 +55,8 @@ public record LineQuestion(String first, long replacements, List<String> way) {
                     if (response.statusCode() != 204) {
                         throw new ReadRefusal(502, way.get(0) + " answered " + response.statusCode() + ".");
                     }
-                    return new Spent(usdIn(response, ANSWER_HEADER), usdIn(response, OWN_HEADER));
+                    String usd = response.getHeader(ANSWER_HEADER);
+                    return usd == null ? 0 : Double.parseDouble(usd);
                 });
-    }
-
-    private static double usdIn(HttpClientResponse response, String header) {
-        String usd = response.getHeader(header);
-        return usd == null ? 0 : Double.parseDouble(usd);
     }
 }
