@@ -14,4 +14,6 @@ Next, each relay charged a read and then asked the query's other sites what they
 But a tester that was a model showed that it refuses an honest query for good after a change of prices: each relay shares the bill among links by the prices that it knows, so their figures do not add up. It was undone.
 The relays would have to tell each other bytes for each link, or take the links' worth from the lease.
 
+NEW2265's fix adds up such figures too, for a line's earlier queries. No refusal from that has been shown.
+
 **Expected failure.** `PermitsTest.theSitesOfOneReplacementShareWhatItsLineHasLeft`.

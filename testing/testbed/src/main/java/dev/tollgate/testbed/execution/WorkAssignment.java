@@ -34,7 +34,7 @@ final class WorkAssignment {
         long millicores = (long) (part.share() * input.cores() * 1000);
         long left = millicores;
         do {
-            WorkerConnection worker = pool.freestAt(part.site());
+            WorkerConnection worker = millicores == 0 ? pool.anyAt(part.site()) : pool.freestAt(part.site());
             long taken = worker.freeMillicores() > 0 ? Math.min(left, worker.freeMillicores()) : left;
             double share = millicores == 0 ? part.share() : part.share() * taken / millicores;
             Job.Stream read = read(part.route(), worker, bytes(share * input.gb()));

@@ -78,6 +78,11 @@ final class WorkerConnection {
         return heardAtMs > Monotonic.millis() - FRESH_MS && !connection.closed();
     }
 
+    /** A site may have more workers than servers. */
+    boolean hasCores() {
+        return millicores > 0;
+    }
+
     long freeMillicores() {
         return millicores - bookedMillicores;
     }

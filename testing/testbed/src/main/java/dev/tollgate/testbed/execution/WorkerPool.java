@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The driver's connections to all the workers. */
 final class WorkerPool {
@@ -58,19 +59,20 @@ final class WorkerPool {
 
     /** Throws a {@link NoSuchElementException} if the site has no worker left, as does {@link #anyAt}. */
     WorkerConnection freestAt(String site) {
-        return at(site).stream()
+        return at(site, WorkerConnection::hasCores).stream()
                 .max(Comparator.comparingLong(WorkerConnection::freeMillicores))
                 .orElseThrow();
     }
 
     WorkerConnection anyAt(String site) {
-        List<WorkerConnection> there = at(site);
+        List<WorkerConnection> there = at(site, worker -> true);
         return there.get(ThreadLocalRandom.current().nextInt(there.size()));
     }
 
-    private List<WorkerConnection> at(String site) {
+    private List<WorkerConnection> at(String site, Predicate<WorkerConnection> isFit) {
         List<WorkerConnection> usable = hands.values().stream()
                 .filter(member -> member.site.equals(site) && member.usable())
+                .filter(isFit)
                 .toList();
         if (usable.isEmpty()) {
             throw new NoSuchElementException(site + " had no worker");
