@@ -15,6 +15,8 @@ What it cannot see is [NEW2500](bug-NEW2500-other-partitions-than-the-buckets.md
 
 **A wrong guess.** Two runs of plain Spark on files that were written anew pick other rows, which looked like a fault of the fix. Compare on the same files.
 
-**Cost.** A query that ignores buckets is planned twice. A sample of those two cases is refused even without a seed, since Spark gives it one at once, and even after a shuffle. That includes MLlib's own samples.
+**What it first missed.** A tester that was a model got other values from a seeded `randstr`. That is now refused too, and its case in `BucketsTest` failed before.
+
+**Cost.** A query that ignores buckets is planned twice. A sample of those two cases is refused even without a seed, since Spark gives it one at once, and even after a shuffle. That includes MLlib's own samples, and [PySpark's sorts](bug-NEW2503-sort-refused-as-a-sample.md).
 
 **Tests.** `BucketsTest`, and `Layouts` and `Refusals` in `testing/spark/run short`. With real PySpark, 23 programs gave plain Spark's rows or that refusal.

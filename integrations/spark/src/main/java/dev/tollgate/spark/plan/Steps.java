@@ -9,6 +9,7 @@ import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
 import org.apache.spark.sql.catalyst.expressions.InputFileName;
 import org.apache.spark.sql.catalyst.expressions.Rand;
+import org.apache.spark.sql.catalyst.expressions.RandStr;
 import org.apache.spark.sql.catalyst.expressions.Randn;
 import org.apache.spark.sql.catalyst.optimizer.BuildRight$;
 import org.apache.spark.sql.catalyst.plans.FullOuter$;
@@ -197,7 +198,8 @@ public final class Steps {
         return step instanceof SampleExec
                 || Plans.expressions(step)
                         .anyMatch(expression -> (expression instanceof Rand rand && !rand.hideSeed())
-                                || (expression instanceof Randn normal && !normal.hideSeed()));
+                                || (expression instanceof Randn normal && !normal.hideSeed())
+                                || (expression instanceof RandStr text && !text.hideSeed()));
     }
 
     /** Whether it would give the same rows if it ran again. An RDD is the application's own code. */
