@@ -19,6 +19,7 @@ import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.columnar.InMemoryRelation;
 import org.apache.spark.sql.execution.exchange.ShuffleExchangeExec;
+import org.apache.spark.sql.functions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -120,6 +121,7 @@ class BucketsTest {
             strings = {
                 "SELECT * FROM cached TABLESAMPLE (10 PERCENT) REPEATABLE (3)",
                 "SELECT * FROM cached WHERE rand(3) < 0.1",
+                "SELECT n, randstr(5, 1) FROM cached",
                 "SELECT (SELECT max(n) FROM cached WHERE randn(3) > 1)"
             })
     void aSampleOfRestrictedSumsInACacheIsRefused(String sql) {
@@ -136,6 +138,15 @@ class BucketsTest {
                 spark.sql("SELECT sum(id) AS n FROM counted GROUP BY " + key).cache();
 
         assertThatThrownBy(() -> sums.selectExpr(column).collectAsList()).hasMessageContaining("sees nothing in");
+    }
+
+    @Test
+    @KnownBug("NEW2503")
+    void aRandomColumnWithNoSeedIsNotRefusedAsASample() {
+        Dataset<Row> sums =
+                spark.sql("SELECT sum(id) AS n FROM counted GROUP BY k").cache();
+
+        assertThatThrownBy(() -> sums.select(functions.rand()).collectAsList()).hasMessageContaining("sees nothing in");
     }
 
     @Test
