@@ -8,7 +8,7 @@ A refused write to `MODEL/stages/0_x/importance` put the older model back, or le
 **Cause.** Any new path under `stages`, `bestModel` and the like counted as a part of the save. So did `metadata` in a model that has none, and any path once the model's folder was gone.
 
 **Fix.** A write is a part only if that proves the save unfinished. `PythonParts` reads which inner models the metadata lists, at any depth, and the write must lie in one of which nothing exists.
-Or else the save must have written nothing yet. A second overwrite of the path is a new save.
+Or else the save must have written nothing yet. A second overwrite of the path is a new save. A save that makes no write through Spark is [NEW2504](bug-NEW2504-refusal-brings-back-a-model.md).
 
 **A wrong guess.** The first draft took the metadata to come first. Real PySpark showed that a validator saves the models in its grid before it.
 

@@ -333,6 +333,20 @@ class ModelSaveTest {
         return Files.writeString(Files.createDirectories(lake.resolve("secret")).resolve("rows"), "row");
     }
 
+    @Test
+    @KnownBug("NEW2504")
+    void anUnrelatedRefusalBringsBackNoModelWhoseSuccessorWasSavedWithoutSpark() throws IOException {
+        new FileSystemOverwrite().handleOverwrite(model.toString(), true, spark);
+        writeMetadata("new");
+        Files.move(model, model.resolveSibling("moved"));
+
+        assertThatThrownBy(() ->
+                        spark.range(3).write().json(model.resolveSibling("rows").toString()))
+                .isInstanceOf(PlacementException.class);
+
+        assertThat(model).doesNotExist();
+    }
+
     private void assertRefusalLeaves(String metadata, ThrowingCallable write) {
         assertThatThrownBy(write).isInstanceOf(PlacementException.class);
         assertThat(model.resolve("metadata/part-0")).hasContent(metadata);
