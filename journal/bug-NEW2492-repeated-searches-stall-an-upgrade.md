@@ -14,3 +14,5 @@ A tester that was a model found it on real processes, in the fix of [NEW2200](bu
 **Left to try.** Keep the readings that survive a search, if they fit in one round.
 
 **Expected failure.** `OldCheckpointReadingTest.aSearchIsNotRepeatedWhileTheReadingsStillDiffer`.
+
+**Run again.** The first case, with the same seed, now rolled 18 nodes in 156 s, and every replica agreed.

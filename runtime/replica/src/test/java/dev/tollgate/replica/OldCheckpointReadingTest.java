@@ -37,9 +37,12 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -68,6 +71,7 @@ class OldCheckpointReadingTest implements Consensus.Listener {
 
     private final BlockingQueue<Applied> applied = new LinkedBlockingQueue<>();
     private final AtomicInteger replacedHistories = new AtomicInteger();
+    private volatile CompletableFuture<Void> failureMayReturn = CompletableFuture.completedFuture(null);
     private volatile Throwable fault;
     private DataFolder data;
     private Consensus consensus;
@@ -217,6 +221,35 @@ class OldCheckpointReadingTest implements Consensus.Listener {
                 return replacedHistories.get();
             }
         }
+    }
+
+    @Test
+    void aReplicaClosesThoughTheCloseOvertakesItsFailureToApply() throws Exception {
+        data = new DataFolder(root.resolve("data"), Identity.of(CHARTER, "b"));
+        try (var claim = data.claim()) {
+            logALapseAmong(20, 10, true);
+            failureMayReturn = new CompletableFuture<>();
+            Consensus upgraded = start();
+            TestCell.awaitTrue(() -> fault != null);
+            FutureTask<Void> closing = new FutureTask<>(() -> {
+                upgraded.close();
+                return null;
+            });
+            Thread closer = new Thread(closing);
+            closer.setDaemon(true);
+            closer.start();
+            TestCell.awaitTrue(() -> isIn(closer, "prepareToClose") || isIn(closer, "shutdownAndWait"));
+
+            failureMayReturn.complete(null);
+
+            TestCell.awaitTrue(closing::isDone);
+            closing.get();
+        }
+    }
+
+    private static boolean isIn(Thread thread, String method) {
+        return Arrays.stream(thread.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals(method));
     }
 
     private void assertStops() throws Exception {
@@ -394,6 +427,7 @@ class OldCheckpointReadingTest implements Consensus.Listener {
     @Override
     public void failed(Throwable cause) {
         fault = fault == null ? cause : fault;
+        failureMayReturn.join();
     }
 
     @Override

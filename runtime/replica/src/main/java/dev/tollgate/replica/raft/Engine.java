@@ -189,6 +189,7 @@ final class Engine implements Closeable {
         participant.close();
         keeper.close();
         try {
+            machine.prepareToClose();
             server.close();
         } finally {
             machine.close();

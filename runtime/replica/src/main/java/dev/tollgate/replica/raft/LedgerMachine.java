@@ -29,6 +29,7 @@ import java.util.Collection;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
@@ -70,6 +71,9 @@ final class LedgerMachine extends BaseStateMachine {
 
     /** As of the last applied entry. Null from an earlier release's checkpoint until the log next names them. */
     private @Nullable Voters voters;
+
+    private final AtomicBoolean ending = new AtomicBoolean();
+    private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
     /** Null unless the ledger comes from one of its checkpoint's {@link OtherReadings}. */
     private @Nullable Snapshot reading;
@@ -198,14 +202,31 @@ final class LedgerMachine extends BaseStateMachine {
                 log.sealSynced();
                 apply(transaction);
             } catch (IOException fault) {
-                listener.failed(fault);
-                throw new UncheckedIOException(fault);
+                if (reportAndLetRatisStop(fault)) {
+                    throw new UncheckedIOException(fault);
+                }
             } catch (RuntimeException | OutOfMemoryError fault) {
-                listener.failed(fault);
-                throw fault;
+                if (reportAndLetRatisStop(fault)) {
+                    throw fault;
+                }
             }
         }
         return CompletableFuture.completedFuture(Message.EMPTY);
+    }
+
+    /** False if a close is under way. The rest of the log is then skipped, as in a pause. */
+    private boolean reportAndLetRatisStop(Throwable fault) {
+        boolean isFirst = ending.compareAndSet(false, true);
+        paused |= !isFirst;
+        listener.failed(fault);
+        return isFirst;
+    }
+
+    /** Ratis closes itself when an entry throws. If another close has begun by then, both wait for ever, so only one may begin. */
+    void prepareToClose() {
+        if (!ending.compareAndSet(false, true)) {
+            closed.join();
+        }
     }
 
     private void apply(TransactionContext transaction) throws IOException {
@@ -519,6 +540,10 @@ final class LedgerMachine extends BaseStateMachine {
 
     @Override
     public void close() {
-        state.history.close();
+        try {
+            state.history.close();
+        } finally {
+            closed.complete(null);
+        }
     }
 }
