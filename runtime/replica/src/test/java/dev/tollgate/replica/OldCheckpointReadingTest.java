@@ -247,6 +247,26 @@ class OldCheckpointReadingTest implements Consensus.Listener {
         }
     }
 
+    @Test
+    @KnownBug("NEW2495")
+    void aReplicaThatIsAboutToStopForAnAdmissionIsNotCurrent() throws Exception {
+        data = new DataFolder(root.resolve("data"), Identity.of(CHARTER, "b"));
+        try (var claim = data.claim()) {
+            logALapseAmong(20, 10, true);
+            failureMayReturn = new CompletableFuture<>();
+            try (Consensus upgraded = start()) {
+                try {
+                    TestCell.awaitTrue(() -> fault != null);
+
+                    assertThat(CompletableFuture.supplyAsync(upgraded::obstacle).get(1, TimeUnit.MINUTES))
+                            .isNotNull();
+                } finally {
+                    failureMayReturn.complete(null);
+                }
+            }
+        }
+    }
+
     private static boolean isIn(Thread thread, String method) {
         return Arrays.stream(thread.getStackTrace())
                 .anyMatch(frame -> frame.getMethodName().equals(method));

@@ -8,6 +8,7 @@ import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.Invariant;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -60,6 +61,13 @@ class SimulationTest {
     @Test
     void aBurstRaisesNoPriceOfAnUnusedResource() {
         assertThat(Campaign.run(217_272, 1, 1, done -> {}).failures()).isEmpty();
+    }
+
+    /** In this seed, a holder cancels under its name a waiting query that does not carry it. */
+    @Test
+    @KnownBug("NEW2497")
+    void aNamedCancelOfAQueryWithNoNameIsSettledInTime() {
+        assertThat(Campaign.run(2_006_710, 1, 1, done -> {}).failures()).isEmpty();
     }
 
     /** In this seed, a replacement waits, and the plan of its hold counts the old query's release twice. */
