@@ -6,10 +6,10 @@ TOLLGATE_URL=$(jq -r '[.nodes[] | select(.role == "agent").url] | join(",")' kit
 TOLLGATE_CA=$PWD/kit/authority.pem
 TOLLGATE_TOKEN=$(cat kit/operator.token)
 
-# nodes ROLE [CELL]
+# nodes ROLE [CELL]. Standbys count as replicas too, since the kit does not know which of them vote by now.
 nodes() {
   jq -r --arg role "$1" --arg cell "${2:-}" \
-    '.nodes[] | select(.role == $role and ($cell == "" or .cell == $cell)).name' kit/cluster.json
+    '.nodes[] | select((.role == $role or [.role, $role] == ["standby", "replica"]) and ($cell == "" or .cell == $cell)).name' kit/cluster.json
 }
 
 url_of() {

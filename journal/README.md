@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, and what failed. It is history, so an older entry may
 describe code that a later one replaced. [The manual](../README.md#the-manual) describes the product as it is.
 
-Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#known-issues) are those that are open. Some work was left out, [before](unreleased-work.md) and [after 0.4.0](work-after-0-4-0.md).
+Each bug has a file in [bugs/](bugs/). [The known issues](../README.md#known-issues) are those that are open. Some work was left out, [before](unreleased-work.md) and [after 0.4.0](work-after-0-4-0.md).
 
 ## Admitting more
 
@@ -11,16 +11,29 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [The first prices](first-prices.md)
 - [Floors, and a place on spare](floors.md)
 - [Baselines for deadlines](deadline-baselines.md)
+- [What preemptible batch gains and costs](preemptible-on-traces.md)
 - [Bringing deadlines on to the released code](deadlines-port.md)
+- [Room for dashboards among waves of batch](protection.md)
+- [Fair spare, and what a new leader keeps](fair-spare.md)
+- [Preemption without revoking anything](preemption.md)
+- [Telling holders their speeds](spare-sites.md)
+- [Which holders may be slowed, and how](holders-and-speeds.md)
 - [A faster replay](replay-speed.md)
 - [Bursts](bursts.md)
 - [Prices after a spell of high values](slumps.md)
 - [Herding](herding.md)
 - [Waiting, and a way in for large queries](waiting.md)
+- [One line: one rank, and holds that the owner decides](one-line.md)
 - [Tenants that cannot hurt each other](tenants.md)
+- [Chargeback](chargeback.md)
+- [Nested tenants, and limits on runs](nested-tenants.md)
+- [Sharing by weight](weights.md)
 - [Choosing copies](copies.md)
 - [The solver](solver.md)
+- [Planning at 300 sites](planning-at-scale.md)
+- [What an operator reads of 10,000 tenants](large-estates-views.md)
 - [The hindsight bound](hindsight-bound.md)
+- [Reports, advice, replays and imports in detail](reports-details.md)
 - [What we took from the literature](reading.md)
 
 ## Keeping the promises
@@ -31,15 +44,25 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Rebuilding loans and handovers](loan-states.md)
 - [Proving that a budget's day is over](budget-days.md)
 - [Moving a running query](replacing.md)
+- [When a superseded promise ends](superseded-promises.md)
 - [Ownership that can move](ownership.md)
+- [Restoring a cell as a new generation](restore.md)
+- [Recovering from an overload, and losses near the peak](overload.md)
 - [The feature level](feature-level.md)
 - [Splitting what every feature touches](room-to-grow.md)
 - [Founding, and cells that go back in time](founding.md)
+- [Every message names its recipient](addressed-messages.md)
 - [Replicating the ledger](replication.md)
 - [Replicas compare their ledgers](replicas-compare-ledgers.md)
 - [The restart rule](restart-rule.md)
+- [Standbys take the places of dead voters](standbys.md)
+- [Outliving a region](lost-region.md)
 - [Failover and cold starts](failover.md)
+- [Replicas that are slow or nearly full, but not dead](sick-nodes.md)
 - [Storing decisions for ever](storage.md)
+- [A packed log, and the history in segments](segments.md)
+- [The archive](archive.md)
+- [A year of history](a-year-of-history.md)
 - [Refilling a follower](refill.md)
 - [Crashing the real storage](crash-points.md)
 
@@ -51,39 +74,55 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Limits by number do not bound memory](limits.md)
 - [Keeping tenants apart when IDs are shared](tenant-ids.md)
 - [Reading what users write](user-input.md)
-- [The Trino router](trino.md)
+- [The Trino router](trino.md), and [its details](trino-details.md)
 - [Residency in Trino](trino-residency.md)
 - [Running Spark SQL where it was placed](spark.md)
+- [Spark: allow what is known, and refuse the rest](spark-allow-list.md)
+- [Placing Iceberg's scans and writes](spark-iceberg.md)
+- [Where a Spark statement's time went](spark-speed.md)
+- [The Spark extension in detail](spark-details.md)
 - [Comparing the Spark extension with plain Spark](spark-comparison.md)
 - [Cutting a Spark plan without changing its result](spark-cuts.md)
 - [Holding Spark's tasks to a site, whatever else Spark is told](spark-scheduling.md)
 - [Reserving a Spark statement by stages](spark-stages.md)
 - [Files that Spark opens without a plan](spark-unplanned-reads.md)
-- [The relay](relay.md)
+- [The relay](relay.md), and [its details](relay-details.md)
+- [How a relay knows that a file is whole](file-versions.md)
+- [Reading buckets with no mount](object-stores.md)
+- [Spark's shadow mode](spark-shadow.md)
 - [Broken reads](relay-broken-reads.md)
+- [How copies of a file are compared](comparing-copies.md)
+- [Reading a far site's files in two round trips](remote-reads.md)
 - [Sharing out a link](spare-links.md)
 - [Telling an operator what is wrong, and what happened](activity.md)
 - [Usage over a long history](usage.md)
 - [A full heap, and reports that delayed admissions](size.md)
 - [Figures that show their doubt](figures.md)
 - [Figures that a trace can bear](true-figures.md)
+- [A manual for strangers, and what it leaves out](manual-concepts.md)
 - [Kubernetes](kubernetes.md)
 - [Operations: what the trials found](operations.md)
 
 ## Testing
 
 - [One simulated world for replay and for faults](simulation.md)
+- [A quick CI](quick-ci.md)
 - [The audit: sound without clocks](audit.md)
 - [Fault tests on real processes](fault-tests.md)
 - [The emulated WAN and the local cluster](emulated-wan.md)
 - [Running the placements](execution.md)
 - [Power loss and partitions on separate machines](power-loss.md)
 - [Five replicas and lapsing loans on 97 machines](real-machines.md)
+- [300 sites, 24 cells and 10,000 tenants on real machines](three-hundred-sites.md)
 
 ## Speed and scale
 
 - [The baseline](baseline.md)
 - [The bottleneck, as it moved](bottlenecks.md)
+- [Planning ahead of the leader](planning-ahead.md)
+- [Single requests and the Java client](hand-offs.md)
+- [Pinning a long lease while it is booked](early-pins.md)
 - [The peer on etcd](peer.md)
 - [Scaling to 100 sites and 1,000 machines](scaling.md)
+- [Cost that follows use: 300 sites, 24 cells and 10,000 tenants](cost-follows-use.md)
 - [Measurements of the first release](first-release-figures.md)

@@ -2,7 +2,7 @@
 
 ## The problem
 
-[W1](bug-W1-stray-gossip.md) was one case of a kind. Only `Ask` named a cell, and by its number. Any other message was taken by whoever held the address: gossip by another
+[W1](bugs/bug-W1-stray-gossip.md) was one case of a kind. Only `Ask` named a cell, and by its number. Any other message was taken by whoever held the address: gossip by another
 cell, a crossing by another site's agent, an echo by another leader, and a witness's note by a twin cluster's cell of the same number.
 
 ## The address
@@ -32,7 +32,7 @@ empty disks, after which its generation is new: the generation travels with the 
 generation can do the same, and messages that were addressed to the old log will not reach the new one.
 
 An upgraded cluster has no ID in its files, so the raise to level 3 logs one. A raise can be lost after agents have learnt of it, and the second must agree. At first I relied
-on the first cell's generation for that, which [an override changes](bug-NEW490-second-cluster-id.md). Now the raise asks the nodes. They keep the ID in `NAME.seen.found`, in longer lines that are written only once there is no way back.
+on the first cell's generation for that, which [an override changes](bugs/bug-NEW490-second-cluster-id.md). Now the raise asks the nodes. They keep the ID in `NAME.seen.found`, in longer lines that are written only once there is no way back.
 
 What either side does not know yet is not compared. To refuse instead would cost seconds of unanswered probes as the level rises, and would gain nothing: a node that knows no ID
 learns one from the addresses in its own `peers`, and would pass on its second try.
@@ -50,6 +50,11 @@ learns one from the addresses in its own `peers`, and would pass on its second t
 The level cannot rise while a cell is silent, so resuming needs no new record: each leader makes the check for itself, and logs `StopLifted` once level 3 allows. A stop by addressed gossip is marked
 `certain`, and is never lifted. An operator's command to clear the flag lost, since an operator cannot tell the two kinds of stop apart either.
 
+So a sound cell stays stopped, and must be fenced, in two cases:
+
+- Another cell has been fenced since it stopped.
+- It stayed stopped on 0.3.0 for some hours, until a checkpoint, and either some cell is fenced or it has had eight elections since.
+
 ## Not covered
 
-Raft's own traffic already names its group and peer, and compares origins. An agent's roll call names its worker, which has no metrics and only logs a stray one. The test driver's notes to workers and the hops between relays name no recipient.
+Raft's own traffic already names its group and peer, and compares origins. An agent's roll call names its worker, which has no metrics and only logs a stray one. The test driver's notes to workers name no recipient. The hops between relays [name theirs in headers](bugs/bug-NEW530-hop-to-a-twin-cluster.md).

@@ -2,9 +2,9 @@
 
 ## The problem
 
-The date on each batch ended budgets' days, and `Calendar` chose that date by a vote of the sites. It was patched for [D5](bug-D5-one-wrong-date.md), [NEW84](bug-NEW84-nearest-sites-move-the-date.md),
-[NEW118](bug-NEW118-date-just-too-far-ahead.md), [NEW119](bug-NEW119-date-creeps-across-elections.md) and [NEW310](bug-NEW310-early-dates-after-an-outage.md), and had rules for ties, for minorities and for a leader that heard nobody.
-[NEW216](bug-NEW216-leader-among-wrong-dates.md) and [NEW217](bug-NEW217-date-creeps-behind.md) were still open, each with a failing test.
+The date on each batch ended budgets' days, and `Calendar` chose that date by a vote of the sites. It was patched for [D5](bugs/bug-D5-one-wrong-date.md), [NEW84](bugs/bug-NEW84-nearest-sites-move-the-date.md),
+[NEW118](bugs/bug-NEW118-date-just-too-far-ahead.md), [NEW119](bugs/bug-NEW119-date-creeps-across-elections.md) and [NEW310](bugs/bug-NEW310-early-dates-after-an-outage.md), and had rules for ties, for minorities and for a leader that heard nobody.
+[NEW216](bugs/bug-NEW216-leader-among-wrong-dates.md) and [NEW217](bugs/bug-NEW217-date-creeps-behind.md) were still open, each with a failing test.
 
 A leader among wrong clocks sees just what a leader sees after an outage. A rule that must name one date gets one of the two wrong, and either mistake gives a day's budget out twice:
 a date too late releases today's bills, and a date too early puts today's bills in yesterday.
@@ -47,7 +47,7 @@ The first generator caught neither in 200 seeds: it ran while the last check's l
 
 - One record every 10 s in a busy cell too, and one after each election.
 - A new leader with leases or budgets plans only after its first anchored agent has answered, or 0.5 s.
-- While most sites are silent, a day begins late by 1% of that time. A cut-off region used to follow its own sites at once, which is what NEW216 exploited. A slow clock adds [its own error](bug-KN25-cut-off-budget-renews-late.md).
+- While most sites are silent, a day begins late by 1% of that time. A cut-off region used to follow its own sites at once, which is what NEW216 exploited. A slow clock adds [its own error](bugs/bug-KN25-cut-off-budget-renews-late.md).
 - With no anchor and no majority, events are dated from the start of the outage.
 
 ## Not checked

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Time and size do not tell two copies apart ([NEW500](bug-NEW500-copies-of-equal-time-and-size.md)). It was the second fault of this kind, after [length alone](bug-W11-stale-copy-of-equal-length.md), so no third sign was added.
+Time and size do not tell two copies apart ([NEW500](bugs/bug-NEW500-copies-of-equal-time-and-size.md)). It was the second fault of this kind, after [length alone](bugs/bug-W11-stale-copy-of-equal-length.md), so no third sign was added.
 The rule is that a copy is read only if it has the very bytes that were listed. A folder with one copy should pay nothing for that, and no file may cross a link just to be compared.
 
 ## The choice

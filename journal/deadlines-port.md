@@ -6,7 +6,7 @@ Commit a727598 had [floors and spare capacity](floors.md), and was never release
 some of them in silence. The core, `replay`, the audit and the simulation were carried over as one patch, and put at feature level 3, since a level 2 node drops a stored `floor`.
 
 Left out of that patch: a hand-written JSON writer and an open-addressed table of names. Both were speed work, and the first was a second description of every decision's fields.
-A live cluster refuses deadlines, since no site hands out spare yet, and a query with a floor of 0 would never run. Reports, `what-if`, `advise` and `bound` refuse them too:
+A live cluster refused deadlines until [its sites handed out spare](spare-sites.md), since a query with a floor of 0 would never have run. Reports, `what-if`, `advise` and `bound` refuse them too:
 they count an admitted query as finished, at its whole bill.
 
 The aim was to miss at most half of what `smallest-first` misses: 0.59% on `alibaba`, 3.85% on `facebook`, 0.5% on `lcg` and 1.35% on `ctc`. [Only `lcg` meets it](../docs/deadlines.md#figures).
@@ -72,3 +72,13 @@ The cap on the worst overrun was taken. It costs nothing on these traces, and on
 ## What is left
 
 Rules for sharing and the heights of prices are flat. What remains is in placement: moving a query that is on spare, and buying a floor late. Neither was tried.
+
+Later, with [protection levels](protection.md), these were flat too. The code is in commit 714482a8.
+
+| value missed %, one cell | `ctc`, seed 4 | `ctc` | `facebook` |
+| --- | --- | --- | --- |
+| as it is | 1.17 | 0.68 | 3.63 |
+| once no floor will come, admit on spare for 0.3 of the expected time | 1.16 | 0.71 | 3.69 |
+| then pay 30% of its worth to reach spare | 1.17 | 0.74 | 3.65 |
+| that, and 10% from the start | 1.23 | 0.81 | 3.87 |
+| assume overruns of 0.1 to 1.2 for a tenant with under eight runs | 1.17 | 0.72 | 3.62 |

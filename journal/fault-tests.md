@@ -89,7 +89,7 @@ Each ran once, with seed 1, on four busy cores. The builds are not committed.
 | scenario | planted bug | result |
 | --- | --- | --- |
 | `damaged-files` | `Manifest.verify` checks nothing | Caught: the damaged table was never repaired. The other files have checksums of their own, which were left in, so those steps have yet to catch a bug. |
-| `slow-disks`, as it was | Ratis's queue is on, and `AppendGate` is left out, as in [RA1](bug-RA1-acknowledged-and-never-stored.md) | No verdict. The run failed before its first round, as a slow follower stopped answering. The cores were overloaded, and there was no run without the bug to compare. |
+| `slow-disks`, as it was | Ratis's queue is on, and `AppendGate` is left out, as in [RA1](bugs/bug-RA1-acknowledged-and-never-stored.md) | No verdict. The run failed before its first round, as a slow follower stopped answering. The cores were overloaded, and there was no run without the bug to compare. |
 | `slow-disks`, with its new step | A follower acknowledges before its sync | Caught at the new step: no replica had an entry that had been committed, and the cell stopped. The three rounds before it had shown nothing, but the audit could not be made. |
 | The same | None | It passes. |
 

@@ -3,9 +3,9 @@
 ## The problem
 
 Linux stamps a file when a write begins, so equal stamps before and after a read do not show that no write was going on. Three fixes each found a call that
-happens to wait for one kind of write: a flush ([NEW35](bug-NEW35-mapped-file-rewritten.md)), a direct read ([NEW67](bug-NEW67-long-write-under-one-etag.md)) and the removal
-of an attribute ([NEW140](bug-NEW140-write-that-no-read-waits-for.md)). A tmpfs also had sums of its blocks. Direct writes behind a read-only mount, and asynchronous
-ones anywhere, were still left ([NEW200](bug-NEW200-write-behind-a-read-only-mount.md)). So was a writer that pauses between two `write()` calls, as `cp` may.
+happens to wait for one kind of write: a flush ([NEW35](bugs/bug-NEW35-mapped-file-rewritten.md)), a direct read ([NEW67](bugs/bug-NEW67-long-write-under-one-etag.md)) and the removal
+of an attribute ([NEW140](bugs/bug-NEW140-write-that-no-read-waits-for.md)). A tmpfs also had sums of its blocks. Direct writes behind a read-only mount, and asynchronous
+ones anywhere, were still left ([NEW200](bugs/bug-NEW200-write-behind-a-read-only-mount.md)). So was a writer that pauses between two `write()` calls, as `cp` may.
 
 ## The choice
 
@@ -32,6 +32,5 @@ These were argued, and only the chosen one was built. NEW140 had set leases asid
 - A writer that meets the lease sends its holder SIGIO, which ends a process by default. The relay asks for SIGURG instead.
 - Kubernetes has no ambient capabilities, so the relay's container starts as root and drops to its user with `setpriv`. That command ran here as a plain process, and under no container runtime.
 - A file that some process always keeps open for writing is never served.
-- The ETag is still time and size, since copies must share it. A writer that sets the time back between two requests, and keeps the size, goes unnoticed. Within one request the change time shows it.
-  That takes no deliberate act: `tar --mtime` does it, and `rsync -a` then keeps a stale copy ([NEW500](bug-NEW500-copies-of-equal-time-and-size.md)).
+- The ETag was at first only time and size, which other bytes can have too. [Now it has more](comparing-copies.md).
 - Only ext4 and a tmpfs were run. The other file systems' places on or off the list rest on knowledge of the kernel.

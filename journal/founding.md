@@ -51,3 +51,11 @@ and so fails exactly when a cell of three waits for its missing replica. A gener
 Now every request names its process, and a replica accepts only the process that it reaches by dialling that name. A starting replica counts an answer only once that peer has dialled back.
 If the dial fails, the peer forgets the former process, and the answer counts: requiring success would keep a replica out behind any one-way cut. So the guard has a gap
 if a peer keeps an old address, cannot reach it at the moment of the replacement, and reaches it later. Taking the `copy` steps closes it. This part is tested, but not model-checked.
+
+## The rules in detail
+
+If two processes have one replica's name, a replica listens only to the one at its configured address. The replicas also store which process started last, and never
+count an earlier one again. A replica may come back under its host name at a new address: nodes keep an answer about a name for one second.
+
+A cell asks for witnesses when all its replicas have just started, or when one is unsealed and none leads. `WitnessCall` says when it gives the silent ones up.
+A backup that is more than 64 elections old cannot be vouched for, so it is set aside like a foreign folder.

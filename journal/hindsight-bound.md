@@ -105,3 +105,16 @@ We expected sampling to be the cure, since most queries are tiny. Without the mo
 With them it was as tight, but no faster: 39 s of CPU against the old 42 s on the whole of `day`, run side by side on a very busy machine. Reading
 scattered queries probably missed the cache. Asking every query in 75 rounds took 20 s there, for 0.501% against 0.512%. So the search does a quarter
 of the rounds, but was measured at only about twice the speed, and is 2% looser at equal slots. Traces of up to 2,000 queries keep 300 rounds.
+
+## Deadlines
+
+At linear prices, a query that can slow does best at full speed in the cheapest slots before its deadline. To keep it at the same sites in all of them would need a search over sites and slots together.
+So it may move between slots, which only favors hindsight. The bound then also holds for a scheduler that moves running queries.
+
+| share of value that must be missed, seed 1, deadlines of twice the plan | `alibaba` | `facebook` | `ctc` |
+| --- | --- | --- | --- |
+| in the search too, each query takes its cheapest slots | 0 | 1.615% | 0 |
+| in the search it spreads over slots of like price, blurred as sites are | 0.238% | 1.643% | 0.035% |
+| **blurred four times as much** | 0.232% | 1.605% | 0.060% |
+
+With no spreading, all long queries jumped to the same slots together, and the prices never settled. The proof still takes the cheapest slots. A separate program got 0.25, 1.73 and 0.08%.

@@ -71,3 +71,31 @@ in one whole `./mvnw verify`, since each compilation loads Error Prone anew. `.m
 
 It took 1,251 s on 32 cores, with other work beside its first minutes. That is no quicker than before. The build and the lint took under two minutes, the clusters of `tools/cli` 560 s,
 and the other suites the rest. Those clusters keep every core busy, so they must use less CPU before the run can be much shorter.
+
+## Memory
+
+With the Iceberg trial beside the Spark trial, CI took about 103 GB. Other programs took the rest of 125, the machine froze for 20 s, and the kernel killed the simulation.
+The upgrade check and the Spark trial both lost leases. The Iceberg trial now waits for the Spark trial's cores.
+
+## Starved clusters
+
+A commit that passed here in 1,623 s failed in 2,663 s when the virtual machine's host was busy. The upgrade check's cluster, still all of the old release, admitted nothing in its first 35 s:
+its event loops stalled for 2 to 5 s, and its leaders kept resigning. Seven Spark estates had started beside it. `TopologyIT` had 57 queries with no decision, and its logs were lost, so there the same cause is a guess.
+
+No test's limit or load was changed. The run now asks less of the machine:
+
+| change | gain |
+| --- | --- |
+| Nodes use only the first compiler, with small heaps and no huge pages | `TopologyIT` on three cores: 559 s of CPU against 767, one run each |
+| Such nodes skip their rehearsal | not timed |
+| Four clusters of `tools/cli` at once, not six | not timed by itself |
+| Two parts of the Spark trial at once, not seven | about 18 GB, by estimate, against 65 |
+| Unit tests start only when the clusters have ended | not timed by itself |
+
+With all but the second, the 71 tests of `tools/cli`'s clusters passed beside other work, at a load of 300 and with a fifth of the CPU stolen by the host.
+The run is longer, and it no longer starts a local cluster with the options that `up` picks for a large machine. `./mvnw verify`, `demo`, `faults` and `bench` still do.
+
+Linux shares the CPU between sessions first, and each node of a local cluster has a session of its own. So on a full machine all the tests' clients together get one node's share. That is read from the scheduler's settings, and not measured.
+
+That run under stress also found two races in tests. `AppendGateTest` sent its append before the election had begun to wait for votes, by reading, so it now waits for that.
+A test of `run` required the kernel's SIGHUP where the watchdog's SIGTERM had come first. Two of the simulation's tests ran out of their 15 minutes at nice 15, so they now run at nice 10.

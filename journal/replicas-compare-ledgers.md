@@ -2,7 +2,7 @@
 
 ## The problem
 
-[LE1](bug-LE1-restart-parts-a-replica.md) and [DV1](bug-DV1-leader-applies-what-it-proposed.md) had different causes and one course. A replica's ledger parted from the others', refused an admission that the leader had acknowledged,
+[LE1](bugs/bug-LE1-restart-parts-a-replica.md) and [DV1](bugs/bug-DV1-leader-applies-what-it-proposed.md) had different causes and one course. A replica's ledger parted from the others', refused an admission that the leader had acknowledged,
 said nothing, and later led. Tests now look for such causes, but a cluster may have parted under 0.4.0 already, and the next bug may get past the tests.
 
 ## The design
@@ -19,7 +19,7 @@ In DV1 the leader alone held the acknowledged admission. In LE1 a rolling restar
 
 | rule | why |
 | --- | --- |
-| A follower that has agreed with this leader, in this term, gives way. | The difference arose while only the leader answered. That [does not hold](bug-NEW2346-odd-leader-overwrites-old-history.md) for old events that it had yet to digest. |
+| A follower that has agreed with this leader, in this term, gives way. | The difference arose while only the leader answered. That [does not hold](bugs/bug-NEW2346-odd-leader-overwrites-old-history.md) for old events that it had yet to digest. |
 | A ledger with fewer admissions at the same entry gives way. | A leader logs only admissions that its own ledger has room for. So where one ledger took a record and another refused it, the proposer almost surely took it, and answered. This needs no memory of who led, which 0.4.0 did not keep. |
 | The largest group wins, once no silent replica could change that. | Nothing tells who has answered, and most replicas are most likely to have. |
 
@@ -53,7 +53,7 @@ A follower that stores entries but cannot apply them no longer makes a majority 
 
 - If both sides have answered, as they could under 0.4.0, one side's answers are lost. The losing checkpoint is kept in `parted/`.
 - A follower forgets at a restart that it was overruled. And if a leader dies within seconds of parting from all its followers, they go on without it. It wins again on its return only if it holds more admissions.
-- Histories that differed before level 4, and left equal counts and equal live state, pass until they have been read again: [NEW2000](bug-NEW2000-old-histories-are-compared-by-count.md).
+- Histories that differed before level 4, and left equal counts and equal live state, pass until they have been read again: [NEW2000](bugs/bug-NEW2000-old-histories-are-compared-by-count.md).
 
 ## How it is checked
 

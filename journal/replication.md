@@ -83,3 +83,11 @@ runs, a loop that only slept and synced a file had a p99 of 4 to 30 ms. I had pu
 G1 paused for 9 to 93 ms about twice a second, since some 10 MB a second outlived a young collection across the three
 replicas. ZGC's p99 was lower in every interval. Ratis keeps each entry in its log cache and its retry cache, which is
 my guess at what survives. The next step is to measure on an idle machine.
+
+## Elections on slow disks
+
+A vote waits for two syncs of the voter's disk. So each election that follows a failed one is given twice as long, up to 16 times the usual 1 to 1.6 s.
+A replica that is handed the lead waits 8 times as long from the start. The leader admits nothing meanwhile, and gives up after 1.5 s, or up to 10 s if that replica's disk or link is slow.
+
+A leader also makes way, if others are fit to lead, when its disk has synced nothing for 3 s, when it has applied nothing for 10 s, or while one of its files is
+damaged. In the first two cases its `/health` says so, and it does not stand. A follower that is 1,024 entries or 16 MiB ahead of its disk holds the leader's entries back.

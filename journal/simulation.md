@@ -171,7 +171,7 @@ With only these two changes, both seeds pass on the last release.
 
 The second had hidden a fault: that cell had made a version after logging its own fence, and told the operator that it was in force. `OneConfigPerVersion` now forbids that.
 
-Seed 9247399 showed [a real fault](bug-L11-far-site-with-guarantee.md).
+Seed 9247399 showed [a real fault](bugs/bug-L11-far-site-with-guarantee.md).
 
 ## Two checks that were too kind
 

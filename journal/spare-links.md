@@ -5,7 +5,7 @@
 Each query was paced at its reserved rate, so a reservation was also a ceiling: a read with 1% of an idle route reserved got 1% of it.
 A query with no floor could not have read at all.
 
-Commit a727598 had solved this, and was never released. Since then the relay had gained its own cure for [bursts after a cut](bug-SP13-burst-after-cut.md),
+Commit a727598 had solved this, and was never released. Since then the relay had gained its own cure for [bursts after a cut](bugs/bug-SP13-burst-after-cut.md),
 with receipts that the last release, c850545e, sends and expects. a727598 cures the same fault with beats on connections of their own.
 
 ## Which design

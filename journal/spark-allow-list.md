@@ -3,8 +3,8 @@
 ## The problem
 
 The extension checked the physical plan, and for commands it had a list of dangerous ones. Iceberg showed that both come too late.
-It answers `max(salary)` from its manifests in the optimizer, so the physical plan is a constant ([W9](bug-W9-iceberg-manifests-leak.md)).
-Spark 4 runs `CALL` inside the analyzer, and `DROP TABLE ... PURGE` commits before the scan that we refused ([W10](bug-W10-refused-iceberg-change.md)).
+It answers `max(salary)` from its manifests in the optimizer, so the physical plan is a constant ([W9](bugs/bug-W9-iceberg-manifests-leak.md)).
+Spark 4 runs `CALL` inside the analyzer, and `DROP TABLE ... PURGE` commits before the scan that we refused ([W10](bugs/bug-W10-refused-iceberg-change.md)).
 Any other library could do the same, so a longer list of dangers would not end it.
 
 ## The design
@@ -17,7 +17,7 @@ Any other library could do the same, so a longer list of dangers would not end i
 | Sources | before the optimizer pushes anything down | After that, a source's answer looks like any constant. |
 | Commands | as the physical plan is prepared | It is where `Destinations` already checks the files of the known ones. |
 
-To support a library, add its catalog, its relation and its commands to those lists, together with the code that places them.
+To support a library, add its catalog, its relation and its commands to those lists, together with the code that places them. [Iceberg](spark-iceberg.md) was the first.
 
 ## What else was tried or weighed
 

@@ -58,7 +58,7 @@ output take any route, so an output whose route would cross a forbidden site is 
 The rows are made first, and Spark's command runs afterwards. We tried to subclass that command, and `javac` rejects its Scala bridge methods, so a node above it does this.
 `saveAsTable` drops the table before it makes any plan. Refusing that idiom was the simple choice, but it is too common. The catalog's event before a drop now moves the files aside.
 
-A write's own tasks have since been given a lease of their own: see [the entry on refused overwrites](bug-K1-refused-overwrite-empties-its-table.md).
+A write's own tasks have since been given a lease of their own: see [the entry on refused overwrites](bugs/bug-K1-refused-overwrite-empties-its-table.md).
 
 ## Cancellation and scratch
 

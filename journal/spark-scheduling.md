@@ -30,7 +30,7 @@ The first version called `requestTotalExecutors`, and waited 30 s. On an overloa
 the first executors idled out while the last were starting, and Spark reset our total each time it removed one. A cloud that boots machines
 would do the same. Now dynamic allocation is told of a stage that does not exist, so its own target covers the executors until a minute after the wait.
 
-The locality wait has since given way to a hard constraint on each task's site: see [the entry on RDD jobs](bug-J10-rdd-jobs-have-no-lease.md).
+The locality wait has since given way to a hard constraint on each task's site: see [the entry on RDD jobs](bugs/bug-J10-rdd-jobs-have-no-lease.md).
 
 ## Who is billed
 

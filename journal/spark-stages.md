@@ -44,7 +44,7 @@ for 6 s, and failed before this. The price is that a site whose relay answers wh
 | cause | now |
 | --- | --- |
 | `over_budget` was final even when it would pass, as when the cheap route was full. | It waits. No trial covers this. |
-| Tollgate did not answer for 10 s between two stages. | It fails, as promised. For a time it [waited about five minutes](bug-NEW121-spark-waits-out-an-outage.md). |
+| Tollgate did not answer for 10 s between two stages. | It fails, as promised. For a time it [waited about five minutes](bugs/bug-NEW121-spark-waits-out-an-outage.md). |
 | An early stage takes a dearer route, and leaves too little of `maxUsd`. | Still so. Holding money back needs each stage's lowest bill, which a quote on a busy estate does not give. |
 
 ## Real statements

@@ -1,5 +1,7 @@
 # Storing decisions for ever
 
+This design now serves only below feature level 3. [Segments](segments.md) replaced it.
+
 ## The problem
 
 Every new ID must be looked up among all earlier ones, twice on the leader, at 30,000 a second. The heap must not grow
@@ -56,3 +58,12 @@ Ratis ignores an error while it closes a full segment, and I first took that to 
 acknowledged. It cannot in 3.3.0. The log's thread syncs whenever its next task is not a write, so a segment's last entry
 gets an ordinary sync, whose failure stops the replica. The closing then only trims padding. No guard is needed, and
 `SegmentRollTest` holds later versions of Ratis to that order.
+
+## Checkpoints
+
+A checkpoint is taken every 32 MiB of log, or less often when very many leases are live.
+
+## Memory beside the heap
+
+Beside its heap, a replica takes about 120 MB for the JVM, RocksDB's buffers for the sums of `usage`, and 3 B of page cache for each decision in its [history](../docs/storage.md#the-history).
+Until an upgraded cell has migrated its history, RocksDB takes about 220 MB, and 150 MB more in a burst. `python3 testing/benchmarks/resident_memory.py` sends 750 queries a second and checks that resident memory levels off. The figures are from four cores of a shared Xeon.

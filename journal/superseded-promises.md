@@ -7,13 +7,13 @@ A renewal of the replacement counted as proof, and a query with no holder's labe
 
 | patch | for |
 | --- | --- |
-| `mayBePolled` in the admission | a renewal that is a poll ([NEW85](bug-NEW85-poll-frees-the-old-room.md)) |
-| a time on the line of replacements, until which no request counts | a renewal by a holder that has resumed ([NEW43](bug-NEW43-old-holder-ends-successor.md)) |
-| setting that time also when the resume is refused | [NEW110](bug-NEW110-resumer-speaks-for-old-holder.md) |
+| `mayBePolled` in the admission | a renewal that is a poll ([NEW85](bugs/bug-NEW85-poll-frees-the-old-room.md)) |
+| a time on the line of replacements, until which no request counts | a renewal by a holder that has resumed ([NEW43](bugs/bug-NEW43-old-holder-ends-successor.md)) |
+| setting that time also when the resume is refused | [NEW110](bugs/bug-NEW110-resumer-speaks-for-old-holder.md) |
 | `hadHolder` | not waiting for a plain submit |
 | a rule in the docs never to poll with a renewal | what was left |
 
-Two wrong answers remained: [NEW215](bug-NEW215-poll-of-a-replacement-that-may-not-wait.md) and [W6](bug-W6-resume-of-a-plain-submit.md).
+Two wrong answers remained: [NEW215](bugs/bug-NEW215-poll-of-a-replacement-that-may-not-wait.md) and [W6](bugs/bug-W6-resume-of-a-plain-submit.md).
 
 ## The rule
 
@@ -47,5 +47,5 @@ A resume of a plain submit waits up to `lease_s`.
 
 The simulation's checks had shared the ledger's guess: they too took a renewal for having heard, which is why they never found NEW215.
 `JobProcess` now states until when it believes that it may run, and the checks go by that. On seeds that begin at level 2 they find both bugs (`JobsTest`).
-Their first 200 seeds at level 3 also found [NEW420](bug-NEW420-resume-told-to-wait-after-a-rejection.md). The audit had the same guess: [NEW421](bug-NEW421-audit-guessed-what-holders-heard.md).
+Their first 200 seeds at level 3 also found [NEW420](bugs/bug-NEW420-resume-told-to-wait-after-a-rejection.md). The audit had the same guess: [NEW421](bugs/bug-NEW421-audit-guessed-what-holders-heard.md).
 No Spin model covers replacements or resumes.

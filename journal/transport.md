@@ -118,3 +118,11 @@ Six were caught. The test of the seventh let news be repeated until one arrived;
 - **YAML aliases work.** By default, the parser gives an alias's own name as its value. It now replays the anchor.
 - **A refusal is about the present leader.** After an election, late refusals from the old leader would each have made
   the node forget the new one. A refusal now names its sender.
+
+## Timeouts and certificates, as built
+
+After 0.6 s with no acknowledgement, a node
+looks for another leader or agent. After 3 s it closes the connection.
+
+A node whose date is behind still accepts a certificate. When the authority is replaced, a node opens each new `mesh` connection before it closes the old one.
+TLS uses BoringSSL, unpacked into Java's temporary folder. If that cannot load, the node falls back to the JDK's, whose handshakes are several times slower.

@@ -3,9 +3,9 @@
 ## The problem
 
 The router kept tables within their `allowed_sites` by reading each statement and probing the clusters for a list of dangers. The list grew by one with each tester:
-a false target ([NEW47](bug-NEW47-trino-false-target.md)), a view of a function ([NEW48](bug-NEW48-trino-view-of-function.md)), redirects ([NEW69](bug-NEW69-trino-redirected-writes.md)),
-filters and masks ([NEW82](bug-NEW82-trino-row-filters-and-masks.md)), shared metastores ([NEW83](bug-NEW83-trino-shared-metastore.md)), and the masks of older versions ([NEW125](bug-NEW125-trino-masks-of-older-versions.md)).
-[NEW190](bug-NEW190-trino-rules-that-no-probe-shows.md) could not be fixed that way at all, since the router never has the analyst's credentials. [W12](bug-W12-trino-second-names.md) had been left to the operator.
+a false target ([NEW47](bugs/bug-NEW47-trino-false-target.md)), a view of a function ([NEW48](bugs/bug-NEW48-trino-view-of-function.md)), redirects ([NEW69](bugs/bug-NEW69-trino-redirected-writes.md)),
+filters and masks ([NEW82](bugs/bug-NEW82-trino-row-filters-and-masks.md)), shared metastores ([NEW83](bugs/bug-NEW83-trino-shared-metastore.md)), and the masks of older versions ([NEW125](bugs/bug-NEW125-trino-masks-of-older-versions.md)).
+[NEW190](bugs/bug-NEW190-trino-rules-that-no-probe-shows.md) could not be fixed that way at all, since the router never has the analyst's credentials. [W12](bugs/bug-W12-trino-second-names.md) had been left to the operator.
 The probes also made the router's password worth as much as every analyst's.
 
 The router was inferring what Trino would read. Trino knows, and tells its access controls.

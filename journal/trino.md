@@ -122,5 +122,5 @@ therefore go to one fixed cluster, which needs no state and survives a restart. 
 and names no query. Probing each cluster for it would fetch it twice, and a probe of its `ack` would delete it. The router
 instead replaces the client's list of encodings, and Trino sends the rows inline. No test runs a real spooling store.
 
-The test for hidden queries and the order at the gate have since changed: see [J9](bug-J9-hidden-queries.md) and [J12](bug-J12-flood-crowds-out.md).
-So has the length of a lease: see [J8](bug-J8-query-outlives-lease.md).
+The test for hidden queries and the order at the gate have since changed: see [J9](bugs/bug-J9-hidden-queries.md) and [J12](bugs/bug-J12-flood-crowds-out.md).
+So has the length of a lease: see [J8](bugs/bug-J8-query-outlives-lease.md).

@@ -1,4 +1,4 @@
-# Makes the manifests. ./render gives it $image and two inputs: the kit's deployment.json, and each host's files in base64.
+# Makes the manifests. ./render gives it $image, the URL of the $archive or null, and two inputs: the kit's deployment.json, and each host's files in base64.
 
 def refuse(why): "render: \(why)\n" | halt_error(2);
 def repeated: group_by(.) | map(select(length > 1)[0]);
@@ -19,7 +19,7 @@ def manifest(api; kind; name): {apiVersion: api, kind: kind, metadata: {name: na
 def secret($files):
   ([$files[.host][] | rtrimstr("=") | rtrimstr("=") | length * 3 / 4 | floor] | add) as $bytes
   | if $bytes > 1048576 then
-      refuse("the Secret \(.service) would have \($bytes) bytes, and Kubernetes takes 1 MiB. Its node's file holds the founding topology, so found the cluster with fewer sites or links, and add the rest once it runs.")
+      refuse("the Secret \(.service) would have \($bytes) bytes, and Kubernetes takes 1 MiB. Its node's file holds the founding topology, so found the cluster with fewer tenants, sites or links, and add the rest once it runs.")
     else manifest("v1"; "Secret"; .service) + {data: $files[.host]} end;
 
 # A replica becomes ready only by talking to the others, so its name must resolve before that.
@@ -39,6 +39,9 @@ def folder_claims:
   | map(select(.path as $path | all($all[]; .path as $other | $path | startswith($other + "/") | not)))
   | map({path, claim: "\($service)-\(.name | dns_label)"})
   | (map(.claim) | repeated | select(length > 0) | refuse("two folders would share the claim \(.[0]). Rename one.")), .;
+
+# All replicas share one claim for it, which the operator makes.
+def archive_folder: select(.role == "replica") | $archive // empty | select(startswith("file://")) | ltrimstr("file://");
 
 def probe(path): {httpGet: {scheme: "HTTPS", path: path, port}, timeoutSeconds: 5};
 
@@ -70,13 +73,16 @@ def container($data_dir): {
     {name: "run", mountPath: "/run/tollgate"},
     {name: "tmp", mountPath: "/tmp"},
     (select(.role == "replica") | {name: "data", mountPath: $data_dir}),
+    (archive_folder | {name: "archive", mountPath: .}),
     (folder_claims | to_entries[] | {name: "folder-\(.key)", mountPath: .value.path, readOnly: true})]};
 
 def pod($data_dir): {
   metadata: {
     labels: (own_label + {"tollgate.dev/role": .role, "tollgate.dev/cell": .cell, "tollgate.dev/site": .site}),
     # A relay reads its folders' rules and spare_up_to only at its start, so a change must make ./roll restart it.
+    # The same goes for a replica's archive.
     annotations: ({"tollgate.dev/folders": (.folders | tojson)}
+      + if .role == "replica" and $archive != null then {"tollgate.dev/archive": $archive} else {} end
       + if .spare_up_to == null then {} else {"tollgate.dev/spare-up-to": (.spare_up_to | tojson)} end)},
   spec: {
     nodeSelector: {"tollgate.dev/site": .site},
@@ -91,6 +97,7 @@ def pod($data_dir): {
       {name: "config", secret: {secretName: .service, defaultMode: 288}},
       {name: "run", emptyDir: {}},
       {name: "tmp", emptyDir: {}},
+      (archive_folder | {name: "archive", persistentVolumeClaim: {claimName: "tollgate-archive"}}),
       # Unless the claim is read-only, fsGroup would change the owner of every file in it.
       (folder_claims | to_entries[]
         | {name: "folder-\(.key)", persistentVolumeClaim: {claimName: .value.claim, readOnly: true}})]}};

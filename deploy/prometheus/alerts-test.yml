@@ -122,6 +122,68 @@ tests:
           - {labels: '{alertname="TollgateDiskFilling", node="a"}', value: 1}
           - {labels: '{alertname="TollgateHeapFull", node="a"}', value: 1}
 
+  - name: slow replicas and full disks, but not a short spell
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tollgate", node="a"}', values: 1x10}
+      - {series: 'tollgate_replica_slow_disk{node="a"}', values: 1x10}
+      - {series: 'tollgate_replica_short_of_cpu{node="a"}', values: 0x10}
+      - {series: 'tollgate_replica_slow_disk{node="b"}', values: 0x10}
+      - {series: 'tollgate_replica_short_of_cpu{node="b"}', values: 1x10}
+      - {series: 'tollgate_replica_slow_disk{node="c"}', values: 0x7 1x2}
+      - {series: 'tollgate_replica_short_of_cpu{node="c"}', values: 0x10}
+      - {series: 'tollgate_replica_disk_full{node="a"}', values: 0x10}
+      - {series: 'tollgate_replica_disk_full{node="c"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TollgateReplicaSlow", node="a"}', value: 1}
+          - {labels: '{alertname="TollgateReplicaSlow", node="b"}', value: 1}
+          - {labels: '{alertname="TollgateDiskFull", node="c"}', value: 1}
+
+  - name: a disk with six days left, but not one with nine, nor a new one
+    interval: 5m
+    input_series:
+      - {series: 'up{job="tollgate", node="a"}', values: 1x320}
+      - {series: 'tollgate_disk_free_bytes{node="a"}', values: 2040-1x320}
+      - {series: 'tollgate_disk_free_bytes{node="b"}', values: 2904-1x320}
+      - {series: 'tollgate_disk_free_bytes{node="c"}', values: _x280 9000-500x6 6000x33}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 26h
+        exp_samples: [{labels: '{alertname="TollgateDiskFullSoon", node="a"}', value: 1}]
+
+  - name: spare that is asked for and not shared
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tollgate", node="a", site="fra"}', values: 1x10}
+      - {series: 'tollgate_spare_serving{node="a", site="fra"}', values: 0x10}
+      - {series: 'tollgate_spare_claims{node="a", site="fra"}', values: 3x10}
+      - {series: 'tollgate_spare_serving{node="b", site="iad"}', values: 0x10}
+      - {series: 'tollgate_spare_claims{node="b", site="iad"}', values: 3x10}
+      - {series: 'tollgate_spare_serving{node="c", site="iad"}', values: 1x10}
+      - {series: 'tollgate_spare_serving{node="d", site="sin"}', values: 0x10}
+      - {series: 'tollgate_spare_claims{node="d", site="sin"}', values: 0x10}
+    promql_expr_test:
+      - expr: count by (alertname, site) (ALERTS{alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{alertname="TollgateSpareNotShared", site="fra"}', value: 1}]
+
+  - name: an archive that is behind or damaged, but not one that catches up
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tollgate", node="a"}', values: 1x10}
+      - {series: 'tollgate_archive_behind{node="a"}', values: 1x10}
+      - {series: 'tollgate_archive_behind{node="b"}', values: 1x3 0x6}
+      - {series: 'tollgate_archive_damaged{node="c"}', values: 1x10}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="TollgateArchiveBehind", node="a"}', value: 1}
+          - {labels: '{alertname="TollgateArchiveDamaged", node="c"}', value: 1}
+
   - name: no targets
     interval: 1m
     input_series:
@@ -130,3 +192,16 @@ tests:
       - expr: *firing
         eval_time: 6m
         exp_samples: [{labels: '{alertname="TollgateNotScraped"}', value: 1}]
+
+  - name: a replaced replica, beside a standby that is promoted
+    interval: 1m
+    input_series:
+      - {series: 'up{job="tollgate", node="agent", replica_of=""}', values: 1x9}
+      - {series: 'tollgate_replica_votes{node="eu-1"}', values: 1 0x8}
+      - {series: 'tollgate_replica_stands_by{node="eu-1"}', values: 0x9}
+      - {series: 'tollgate_replica_votes{node="eu-2"}', values: 0 1x8}
+      - {series: 'tollgate_replica_stands_by{node="eu-2"}', values: 1 0x8}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 4m
+        exp_samples: [{labels: '{alertname="TollgateReplicaReplaced", node="eu-1"}', value: 1}]

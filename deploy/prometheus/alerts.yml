@@ -17,6 +17,13 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is down or behind. Restart no other replica of its cell."
 
+      - alert: TollgateReplicaReplaced
+        expr: max by (node) (tollgate_replica_votes + tollgate_replica_stands_by) == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "A standby has replaced {{ $labels.node }}. Start it on an empty folder."
+
       - alert: TollgateAgentDown
         expr: max by (node) (up{job="tollgate", replica_of=""}) == 0
         for: 1m
@@ -99,6 +106,44 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.node }} is over 85% full, and the history only grows."
 
+      - alert: TollgateDiskFullSoon
+        # A replica that has just copied its cell's data has no trend yet.
+        expr: >
+          min by (node) (predict_linear(tollgate_disk_free_bytes[1d], 7 * 86400) < 0
+            and tollgate_disk_free_bytes offset 1d)
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "At the last day's rate, the disk of {{ $labels.node }} is full within a week."
+
+      - alert: TollgateDiskFull
+        expr: max by (node) (tollgate_replica_disk_full) > 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The disk of {{ $labels.node }} is nearly full. If most of its cell's are, new queries get 503."
+
+      - alert: TollgateReplicaSlow
+        expr: max by (node) (tollgate_replica_slow_disk + tollgate_replica_short_of_cpu) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} is far slower than the rest of its cell. 'tollgate status' says why."
+
+      - alert: TollgateArchiveBehind
+        expr: max by (node) (tollgate_archive_behind) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The archive of the cell that {{ $labels.node }} leads is behind. 'tollgate status' says why."
+
+      - alert: TollgateArchiveDamaged
+        expr: max by (node) (tollgate_archive_damaged) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.node }} has found a bad object in its archive. 'tollgate status' names it."
+
       - alert: TollgateHeapFull
         # The lowest reading comes just after a collection.
         expr: max by (node) (min_over_time(tollgate_heap_used_bytes[10m]) / tollgate_heap_limit_bytes) > 0.85
@@ -106,6 +151,13 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.node }} is running out of heap."
+
+      - alert: TollgateSpareNotShared
+        expr: max by (site) (tollgate_spare_serving) == 0 and max by (site) (tollgate_spare_claims) > 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Queries ask {{ $labels.site }} for spare capacity, but none of its agents hands it out."
 
       - alert: TollgateNotScraped
         expr: absent(up{job="tollgate"})

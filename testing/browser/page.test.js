@@ -314,6 +314,23 @@ test("a hundred sites can each be read", async () => {
   await wide.close();
 });
 
+test("an estate of 300 sites and 10,000 tenants can be read, and the page asks only for the fullest quotas", async () => {
+  cluster.tollgate("workload", "wide", "--sites=300", "--out=large", "--minutes=0.01");
+  const tenants = Array.from({ length: 10_000 }, (_, index) => ({ name: `team${index}`, max_cores: 10 }));
+  const topology = { ...JSON.parse(cluster.read("large/topology.json")), tenants };
+  const startMs = performance.now();
+  const large = await open({ "/v1/topology": { topology }, "/v1/capacity?quotas=500": busyView(topology) });
+  await large.waitForSelector(".site");
+  await large.locator("#status", { hasText: "of 300 sites" }).waitFor();
+  console.log(`300 sites were drawn after ${Math.round(performance.now() - startMs)} ms.`);
+  await assertNamesAreReadable(
+    large,
+    topology.sites.map(({ name }) => name),
+  );
+  if (process.env.PICTURES) await large.screenshot({ path: `${process.env.PICTURES}/large.png`, fullPage: true });
+  await large.close();
+});
+
 test("long names can be read on a desk and on a phone", async () => {
   const regions = ["australia-southeast", "northamerica-northeast", "europe-west", "x".repeat(62)];
   const sites = regions.flatMap((region) => [1, 2, 3].map((number) => site(`${region}${number}`, region)));
@@ -398,6 +415,7 @@ test("a lapsed loan is not added to a current one, and a stranded quota is only 
   await opened.close();
 });
 
+<<<<<<< HEAD
 /** A day of 14 tenants, the first of which has the most refusals, and of one incident. */
 async function madeUpDay() {
   const day = await (await page.request.get(`${cluster.url}/v1/activity`, { headers: authorized() })).json();
@@ -472,6 +490,87 @@ test("on a phone, the answer to a search comes into view past the problems", asy
   await opened.close();
 });
 
+||||||| constructed merge base
+=======
+test("a query's deadline, floor and speed are shown, and a speed that cannot be read is not the last one", async () => {
+  const row = (id, more) => ({ id, tenant: "t", cores: 8, sites: ["a"], usd: 0, blocked_by: [], ...more });
+  const timed = (id, floor, more) => row(id, { floor, finish_within_s: 90, ...more });
+  const queries = [
+    timed("slowed", 0.25),
+    timed("quiet", 0.5),
+    timed("spare", 0, { time: "2020-01-01T00:00:00Z" }),
+    row("plain"),
+  ];
+  const placement = { parts: [], usd: 0, floor: 0.25, deadline: { finish_within_s: 90 } };
+  const routes = {
+    "/v1/queries?*": { queries, missing_cells: [] },
+    "/v1/queries/slowed?*": { id: "slowed", decision: "admit", placement, lease: { state: "held", remaining_s: 9 } },
+    "/v1/queries/slowed/query?*": { tenant: "t", value: 1, duration_s: 20, inputs: [] },
+    "/v1/queries/slowed/speed?*": { speed: 0.998, limited_by: "b>a" },
+    "/v1/queries/quiet/speed?*": { speed: 0.5 },
+    "/v1/queries/spare/speed?*": { speed: 1 },
+  };
+  const opened = await openMadeUp(TOPOLOGY, {}, routes);
+  const has = (selector, hasText) => opened.locator(selector, { hasText }).waitFor();
+  await opened.check("input[value=running]");
+  await has("#list tr", /^slowed.*090 s25%99%b>a$/);
+  await has("#list tr", /^quiet.*90 s50%50%its holder asks for no spare$/);
+  await has("#list tr", /^spare.*late: 90 s0%100%$/);
+  await has("#list tr", /^plain.*–100%100%$/);
+  await opened.click("#list [data-find=slowed]");
+  await has("#query", /within 90 s.*floor is 25%.*may now run at 99%\. It is slowed by b>a,/);
+  await opened.route("**/v1/queries/slowed/speed?*", (route) => route.fulfill({ status: 503, json: {} }));
+  await has("#query", /floor is 25%.*present speed could not be read/);
+  await has("#list tr", /^slowed.*90 s25%\?$/);
+  await opened.close();
+});
+
+test("an incident's refusals are counted by tenant, and the tenants' rows keep the reader's place", async () => {
+  const day = await (await page.request.get(`${cluster.url}/v1/activity`, { headers: authorized() })).json();
+  const use = (_, index) => ({
+    ...day.tenants[0],
+    tenant: `t${index}`,
+    limit: undefined,
+    refused: { congested: 99 - index },
+  });
+  day.tenants = Array.from({ length: 14 }, use);
+  day.incidents = [{ start: day.from, end: day.from, message: "Down.", seen_by: ["west"] }];
+  const opened = await openMadeUp(TOPOLOGY, {}, { "/v1/activity": () => day });
+  await opened.route("**/v1/queries?*", (route) => {
+    const asked = new URL(route.request().url()).searchParams;
+    const tenants = asked.has("tenant") ? [] : asked.has("cursor") ? ["t1"] : ["t0", "t1"];
+    const queries = tenants.map((tenant) => ({ id: tenant, tenant, cores: 1, sites: [], blocked_by: [], usd: 0 }));
+    return route.fulfill({ json: { queries, missing_cells: [], next: tenants.length > 1 ? "more" : undefined } });
+  });
+  const has = (selector, hasText) => opened.locator(selector, { hasText }).waitFor();
+  // The rows can be drawn while the page is still hidden, and a key press does not wait for it to show.
+  await has("#tenant-rows [data-unfold]", "Show all");
+  await opened.press("#tenant-rows [data-unfold]", "Enter");
+  await has(":focus", /^t12$/);
+  day.tenants[13].refused.congested = 777;
+  await has("#tenant-rows tr", /777 congested/);
+  assert.equal(await opened.innerText(":focus"), "t12");
+
+  await opened.click("#incidents [data-list]");
+  await has("#list-tally", /^3 refused: t1 \(2\) t0 \(1\)$/);
+  await opened.click("#list-tally [data-tenant=t0]");
+  await has("#list", /No query that fits the filter was refused from .* to /);
+  await opened.close();
+});
+
+test("on a phone, Find brings its answer into view, and names a client that has stopped asking", async () => {
+  const row = { id: "q", tenant: "t", time: new Date(), cores: 1, sites: [], blocked_by: [], usd: 0, unattended: true };
+  const routes = { "/v1/queries?*": { queries: [row], missing_cells: [] }, "/v1/queries/q?*": { decision: "pending" } };
+  const opened = await openMadeUp(TOPOLOGY, { viewport: { width: 390, height: 400 } }, routes);
+  await opened.locator("#totals > *").first().waitFor();
+  await opened.fill("#query-id", "q");
+  await opened.press("#query-id", "Enter");
+  const answer = await opened.locator("#query p", { hasText: "its client has stopped asking" }).boundingBox();
+  assert.ok(answer.y >= 0 && answer.y + answer.height <= 400);
+  await opened.close();
+});
+
+>>>>>>> 55539368
 test("a paused node is named, and its figures are not passed off as fresh", async () => {
   cluster.signalOwnNode("SIGSTOP");
   await shows("body.stale #stale", new RegExp(`${cluster.node}, does not answer.* \\d+ s ago`));

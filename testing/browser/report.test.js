@@ -61,6 +61,11 @@ before(async () => {
   await Promise.all([
     write("small-site", [], halfTooLarge),
     write("quota", [{ name: MARKUP, max_cores: 4 }], plain),
+    write(
+      "deadlines",
+      [],
+      steady(10, () => ({ cores: 32, runs: 20, finish_within_s: 30 })),
+    ),
     write("what-if", [], halfTooLarge, "what-if", `--servers=${NEAR}=5`),
     write(
       "values",
@@ -126,6 +131,20 @@ test("names the site that is too small, and the change that cures it", async () 
     "balance",
     "hindsight",
   ]);
+});
+
+test("with deadlines, counts the misses and compares with schedulers that have no admission", async () => {
+  const page = await open("deadlines");
+  assert.match(await page.innerText("#headline"), /^With Tollgate, 80% of queries are missed, against \d+% today/);
+  assert.deepEqual(await page.locator("#terms dt").allInnerTexts(), [
+    "tollgate",
+    "fair",
+    "smallest-first",
+    "site-queue",
+    "hindsight",
+  ]);
+  assert.match(await page.innerText("#policies"), /Value missed\s+Work on time/);
+  assert.doesNotMatch((await page.locator("h2").allInnerTexts()).join(), /refus/i);
 });
 
 test("names the quota that causes every refusal, as text", async () => {

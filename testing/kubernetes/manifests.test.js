@@ -21,7 +21,7 @@ const FOLDERS = [
 const work = mkdtempSync(join(tmpdir(), "tollgate-kubernetes"));
 after(() => rmSync(work, { recursive: true }));
 
-function render(kit, hostsEach, hostName = (site, index) => `${site}-${index}.tollgate.svc`) {
+function render(kit, hostsEach, hostName = (site, index) => `${site}-${index}.tollgate.svc`, ...options) {
   const names = Object.keys(SITES);
   const file = (name, value) => {
     writeFileSync(join(work, name), JSON.stringify(value));
@@ -41,6 +41,7 @@ function render(kit, hostsEach, hostName = (site, index) => `${site}-${index}.to
     `--expose=${file("expose.json", { folders: FOLDERS.map((folder) => ({ tenants: ["*"], ...folder })) })}`,
     "--workers=1",
     `--out=${kit}`,
+    ...options,
   );
   return JSON.parse(run("deploy/kubernetes/render", kit, "tollgate:1")).items;
 }
@@ -268,4 +269,25 @@ test("hosts that Kubernetes cannot serve are refused", () => {
   assert.throws(() => render("crowded", 1), /share the hosts/);
   assert.throws(() => render("machines", 8, (site, index) => `${site}${index}.example.com`), /no Service's name/);
   assert.throws(() => render("spread", 8, (site, index) => `node-${index}.${site}.svc`), /namespaces/);
+});
+
+test("only replicas get an archive's keys or its shared folder, and its URL is in their pods", () => {
+  writeFileSync(join(work, "keys"), "[default]\naws_access_key_id = a\naws_secret_access_key = b\n");
+  const bucket = ["--archive=s3://old?endpoint=http://127.0.0.1:1&region=r", "--archive-credentials=keys"];
+  for (const { config, files, set } of nodesOf(render("bucket", 8, undefined, ...bucket))) {
+    assert.equal("archive.credentials" in files, config.role === "replica");
+    assert.equal(set.spec.template.metadata.annotations["tollgate.dev/archive"], config.archive?.url);
+  }
+  const replica = first(render("folder", 8, undefined, "--archive=file:///mnt/old"), "replica");
+  assert.equal(volumeAt(replica, "/mnt/old").persistentVolumeClaim.claimName, "tollgate-archive");
+});
+
+test("a standby has a replica's volume, and counts in its cell's disruption budget", () => {
+  const all = render("standbys", 9, undefined, "--standbys=1");
+  const standbys = nodesOf(all).filter(({ config }) => config.standbys?.names.includes(config.name));
+  assert.equal(standbys.length, 2);
+  for (const standby of standbys) {
+    assert.ok(standby.set.spec.volumeClaimTemplates.includes(volumeAt(standby, standby.config.data_dir)));
+    assert.ok(ofKind(all, "PodDisruptionBudget").some((budget) => selects(budget.spec.selector.matchLabels, standby)));
+  }
 });

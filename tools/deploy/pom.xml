@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.tollgate</groupId>
+      <artifactId>tollgate-objects</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tollgate</groupId>
       <artifactId>tollgate-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

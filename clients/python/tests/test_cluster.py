@@ -1,16 +1,20 @@
 """The client against real nodes. Leases and waits are long, so that no outcome depends on the machine's speed."""
 
+import json
 import os
+import re
 import signal
+import subprocess
 import threading
 import time
 import uuid
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
+from urllib.request import urlopen
 
 import pytest
-from conftest import until
+from conftest import TOLLGATE, until
 
 from tollgate import Client, Conflict, NotAdmitted, Query, Refused
 
@@ -207,3 +211,62 @@ def test_a_paused_node_is_passed_over(nodes: Nodes) -> None:
     agent, other = [node for node in nodes if node["role"] == "agent" and node["site"] != "fra"][:2]
     with paused(agent), Client([agent["url"], other["url"]], patience_s=300).reserve(query()) as reservation:
         assert reservation.may_run
+
+
+def test_a_holder_gets_idle_cores_and_gives_them_back_and_onlookers_see_that(client: Client, nodes: Nodes) -> None:
+    follower = Client(nodes[0]["url"], patience_s=300, follow_speeds=True)
+
+    def timed(cores: float) -> Query:
+        return {**query(cores), "tenant": "patient", "finish_within_s": 6000}
+
+    def tollgate(*words: str) -> str:
+        return subprocess.check_output([TOLLGATE, *words, "--url", nodes[0]["url"], "--patience", "300"], text=True)
+
+    for _ in range(8):
+        with follower.reserve(timed(1)):
+            pass
+    with client.reserve(timed(1)) as unaware:
+        assert unaware.placement.floor == 1
+    with follower.reserve(timed(100)) as reservation:
+        assert 0 < reservation.placement.floor < 0.1
+        until(lambda: reservation.speed.speed > 0.9)
+        with client.reserve({**query(60), "value": 1e6}):
+            until(lambda: 0.3 < reservation.speed.speed < 0.41)
+            assert "It is slowed by fra" in tollgate("explain", reservation.id)
+            listed = json.loads(tollgate("queries", "--tenant", "patient", "--json"))
+            assert (listed["floor"], listed["limited_by"]) == (reservation.placement.floor, "fra")
+
+
+def test_rigid_work_is_told_why_it_must_stop_for_a_reservation(client: Client, nodes: Nodes) -> None:
+    url = nodes[0]["url"]
+
+    def stop_reason() -> str:
+        """A stalled node stops the work too, for another reason."""
+        batch = client.submit(
+            {**query(90), "preemptible": True, "can_slow": False, "max_wait_s": 200, "lease_s": 1000}
+        ).id
+
+        def speed() -> Any:
+            return json.load(urlopen(f"{url}/v1/queries/{batch}/speed?timeout_s=60", b""))
+
+        until(lambda: speed()["speed"] == 1)
+        with client.reserve({**query(60), "value": 1e6}):
+            until(lambda: speed()["speed"] == 0)
+        reason: str = speed().get("stop", {}).get("reason", "")
+        assert client.cancel(batch).lease_state == "cancelled"
+        assert "is preemptible" in subprocess.check_output(
+            [TOLLGATE, "explain", batch, "--url", url, "--patience", "300"], text=True
+        )
+        return reason
+
+    until(lambda: stop_reason() == "reclaimed")
+    assert re.search(r'preemptions_total{reason="reclaimed"} [1-9]', urlopen(url + "/metrics").read().decode())
+
+
+@pytest.mark.parametrize(
+    ("field", "value"), [("can_slow", "maybe"), ("preemptible", "yes please"), ("finish_within_s", "soon")]
+)
+def test_a_bad_field_about_speeds_is_refused_by_name(client: Client, field: str, value: object) -> None:
+    asked: Any = {**query(), field: value}
+    with pytest.raises(Refused, match=field), client.reserve(asked):
+        pass

@@ -14,8 +14,9 @@ PAGE = (TOLLGATE.parents[1] / "docs/clients.md").read_text()
 
 def test_each_examples_id_belongs_to_the_tenant_of_its_token() -> None:
     examples = re.findall(r"```\w+\n(.*?)```", PAGE, re.S)
-    assert len(examples) == 2
-    for example in examples:
+    connecting = [example for example in examples if "@" in example or ".token" in example]
+    assert len(connecting) == 2
+    for example in connecting:
         assert re.findall(r'"(\w+):[\w-]+@', example) == re.findall(r'"(\w+)\.token"', example) != []
 
 

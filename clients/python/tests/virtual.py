@@ -38,6 +38,7 @@ class FakeNode:
 
     script: Callable[[str, str], Answer] = usual
     asked: list[tuple[str, str, float]] = field(default_factory=list)
+    last_path: str = ""
     first_bodies: dict[tuple[str, str], Any] = field(default_factory=dict)
 
     @property
@@ -52,6 +53,7 @@ class FakeNode:
         query_id, *action = path.split("?")[0].split("/")[3:]
         op, sent_at = action[0] if action else "submit" if method == "PUT" else "get", _clock.now()
         self.asked.append((op, query_id, sent_at))
+        self.last_path = path
         self.first_bodies.setdefault((op, query_id), body and json.loads(body))
         status, reply = (200, self.first_bodies["submit", query_id]) if op == "query" else self.script(op, query_id)
         return _nodes.Reply(status, reply, sent_at, 1 if status in (429, 503) else 0)

@@ -25,11 +25,14 @@
 #ifndef SHARE /* 1 for a quota. */
 #define SHARE 0
 #endif
+#ifndef EARLY /* 1 lets the first lease be pinned while it is only booked. */
+#define EARLY 0
+#endif
 #define NONE 255
 #define MAX(x, y) ((x) > (y) -> (x) : (y))
 #define MIN(x, y) ((x) < (y) -> (x) : (y))
 
-mtype = { Unused, Held, Ended };
+mtype = { Unused, Booked, Held, Ended };
 
 /* `promised` is in real time, and the rest in the borrower's lease time. */
 typedef Lease { mtype state = Unused; byte deadline, pinned, promised; bool onShare };
@@ -43,7 +46,7 @@ Lapse lapse[ASKS * 2 + 1];
 
 /* The borrower's ledger, and what only its present leader knows. */
 byte clock, lent, returned, epoch, share;
-byte asked, firstOfLeader, granted = NONE, grantedSince;
+byte asked, firstOfLeader, granted = NONE, grantedSince, firstOfBooking;
 
 /* The owner's ledger. `silence` is its lease time since it logged `latest`. */
 byte ownerLent, ownerReturned, ownerEpoch, latest = NONE, silence;
@@ -78,6 +81,34 @@ inline extend(l, length) {
     lease[l].onShare = share > 0
 #else
     lease[l].onShare = lease[l].onShare || ON_SHARE < share
+#endif
+}
+
+/* EarlyPins: from now on, every request pins the booking until the end that its lease is expected to have. */
+inline book() {
+    lease[0].state = Booked;
+    lease[0].deadline = clock + LONG;
+    firstOfBooking = asked
+}
+
+inline dropBooking() {
+    if
+    :: lease[0].state == Booked -> lease[0].state = Unused; lease[0].deadline = 0; firstOfBooking = asked
+    :: else
+    fi
+}
+
+/* The admission and its pin are logged together. The lease may end later than was expected. */
+inline admitBooking() {
+    keep = lease[0].deadline;
+    extend(0, LONG);
+#ifdef BUG_PIN_TO_THE_REAL_END
+    keep = lease[0].deadline;
+#endif
+#ifdef BUG_PIN_ON_AN_EARLIER_TERM
+    lease[0].pinned = (granted != NONE -> keep : 0)
+#else
+    lease[0].pinned = (granted != NONE && granted >= firstOfBooking -> keep : 0)
 #endif
 }
 
@@ -189,7 +220,7 @@ inline pass(borrowerTick, ownerTick) {
     STEP(HELD(l), extend(l, SHORT)) \
     STEP(HELD(l), extend(l, LONG)) \
     STEP(HELD(l), answer(l)) \
-    STEP(HELD(l) && granted != NONE, lease[l].pinned = MAX(lease[l].pinned, ask[granted].pin[l])) \
+    STEP(HELD(l) && granted != NONE && (l > 0 || granted >= firstOfBooking), lease[l].pinned = MAX(lease[l].pinned, ask[granted].pin[l])) \
     STEP(HELD(l), finish(l))
 
 #define NEWS(a) \
@@ -202,10 +233,15 @@ active proctype cluster() {
 end:
     do
     LIFE(0) LIFE(1)
+#if EARLY
+    STEP(lease[0].state == Unused, book())
+    STEP(lease[0].state == Booked, dropBooking())
+    STEP(lease[0].state == Booked && RESERVED < lent - returned, admitBooking())
+#endif
     NEWS(0) NEWS(1) NEWS(2)
     LAPSE(1) LAPSE(2) LAPSE(3)
     STEP(asked < ASKS, send())
-    STEP(firstOfLeader < asked, firstOfLeader = asked; granted = NONE; grantedSince = 0)
+    STEP(firstOfLeader < asked, firstOfLeader = asked; granted = NONE; grantedSince = 0; dropBooking())
     STEP(ownerLent < MOST_LENT && ownerLent - ownerReturned < LEASES && !lapsed, ownerLent++)
     STEP(lent < ownerLent, lent++)
     STEP(RESERVED < lent - returned, returned++)

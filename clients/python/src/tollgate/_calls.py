@@ -6,7 +6,7 @@ from urllib.parse import quote
 from . import _clock
 from ._nodes import Nodes, Reply
 from .errors import Conflict, Refused
-from .model import Query, Record
+from .model import Query, Record, Speed
 
 HOLDER_LABEL = "tollgate.holder"
 
@@ -20,6 +20,12 @@ class Answer(NamedTuple):
         return self.asked_at + self.record.remaining_s
 
 
+class Grant(NamedTuple):
+    speed: Speed
+    until: float
+    why_stopped: str | None
+
+
 class Calls:
     def __init__(self, nodes: Nodes, patience_s: float) -> None:
         self.nodes = nodes
@@ -29,7 +35,9 @@ class Calls:
         return _clock.now() + self.patience_s
 
     def submit(self, query: Query) -> Answer:
-        reply = self._decided("PUT", query.get("id", ""), "", query, query.get("max_wait_s") or 0)
+        # A new leader cannot know how much of a deadline was spent at the last one.
+        since = _clock.now() if query.get("finish_within_s") or query.get("can_slow") else None
+        reply = self._decided("PUT", query.get("id", ""), "", query, longest_wait_s(query), since)
         if reply.status == 409:
             raise Conflict(record_of(reply, 409))
         return Answer(record_of(reply, 200), reply.sent_at)
@@ -52,22 +60,40 @@ class Calls:
         reply = self._about("POST", query_id, "/renew", None, deadline)
         return Answer(record_of(reply, 200, 409), reply.sent_at)
 
+    def speed(self, query_id: str, deadline: float) -> Grant | Record:
+        """The record is that of a lease which has ended. A speed holds from when it was asked for."""
+        reply = self._about("POST", query_id, "/speed", None, deadline)
+        body = reply.body
+        if reply.status != 200 or not {"speed", "cores", "valid_s"} <= body.keys():
+            return record_of(reply, 409)
+        speed = Speed(body["speed"], body["cores"], body.get("limited_by"))
+        return Grant(speed, reply.sent_at + body["valid_s"], body.get("stop", {}).get("message"))
+
     def end(self, query_id: str, ending: str, actual: object, deadline: float, holder: str | None = None) -> Record:
         """With a holder's name it ends nothing that another has resumed, however late it arrives."""
         body = {name: value for name, value in (("actual", actual), ("holder", holder)) if value}
         reply = self._about("POST", query_id, "/" + ending, body or None, deadline)
         return record_of(reply, 200)
 
-    def _decided(self, method: str, query_id: str, action: str, body: object, wait_s: object) -> Reply:
-        # A node names the field if the wait is no number.
-        deadline = self.deadline() + (wait_s if isinstance(wait_s, int | float) else 0)
-        while (reply := self._about(method, query_id, action, body, deadline)).status == 202:
+    def _decided(
+        self, method: str, query_id: str, action: str, body: object, wait_s: float, since: float | None = None
+    ) -> Reply:
+        deadline = self.deadline() + wait_s
+        while (reply := self._about(method, query_id, action, body, deadline, since)).status == 202:
             # Only the cluster knows how long a tenant's default lets a query wait, so this counts as an answer.
             deadline = max(deadline, self.deadline())
         return reply
 
-    def _about(self, method: str, query_id: str, action: str, body: object, deadline: float) -> Reply:
-        return self.nodes.call(method, path_of(query_id) + action, body, deadline, about=query_id)
+    def _about(
+        self, method: str, query_id: str, action: str, body: object, deadline: float, since: float | None = None
+    ) -> Reply:
+        return self.nodes.call(method, path_of(query_id) + action, body, deadline, about=query_id, waiting_since=since)
+
+
+def longest_wait_s(query: Query) -> float:
+    """By the query's own terms. A node names any field that is no number."""
+    limits = query.get("max_wait_s"), query.get("finish_within_s")
+    return min((limit for limit in limits if isinstance(limit, int | float) and limit > 0), default=0)
 
 
 def path_of(query_id: str) -> str:

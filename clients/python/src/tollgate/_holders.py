@@ -8,10 +8,18 @@ from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 
+<<<<<<< HEAD
 from . import _clock, _cover, _exits
 from ._calls import HOLDER_LABEL, Answer, Calls, path_of
+||||||| constructed merge base
+from . import _clock, _exits
+from ._calls import HOLDER_LABEL, Answer, Calls, path_of
+=======
+from . import _clock, _exits
+from ._calls import HOLDER_LABEL, Answer, Calls, longest_wait_s, path_of
+>>>>>>> 55539368
 from ._nodes import encode
-from .errors import Conflict, NotAdmitted, TollgateError, Unavailable
+from .errors import Conflict, NotAdmitted, Refused, TollgateError, Unavailable
 from .model import Query
 
 DEFAULT_LEASE_S = 30
@@ -27,6 +35,8 @@ RELEASE_PATIENCE_S = 10
 class Held(NamedTuple):
     answer: Answer
     holder: str
+    # None after a resume.
+    submitted_at: float | None = None
 
 
 @dataclass(eq=False)
@@ -36,9 +46,20 @@ class _Unanswered:
 
 
 class Holders:
+<<<<<<< HEAD
     def __init__(self, calls: Calls, *, stand_in: bool) -> None:
+||||||| constructed merge base
+    def __init__(self, calls: Calls) -> None:
+=======
+    def __init__(self, calls: Calls, *, follow_speeds: bool) -> None:
+>>>>>>> 55539368
         self.calls = calls
+<<<<<<< HEAD
         self.stand_in = stand_in
+||||||| constructed merge base
+=======
+        self._follow_speeds = follow_speeds
+>>>>>>> 55539368
         # By process and ID, so that a repeat is the same holder, and a forked child's is not.
         self._unanswered: dict[tuple[int, str], _Unanswered] = {}
 
@@ -47,7 +68,15 @@ class Holders:
         query_id = query.get("id", "")
         path_of(query_id)
         encode(query)
+<<<<<<< HEAD
         self._require_stand_in()
+||||||| constructed merge base
+=======
+        submitted_at = _clock.now()
+        if not self._follow_speeds and _may_be_slowed(query):
+            # The program would run at full speed on part of a reservation.
+            query = {**query, "can_slow": False}
+>>>>>>> 55539368
         labels = dict(query.get("labels") or {})
         given = labels.pop(HOLDER_LABEL, None)
         holder = self._name_for(query_id, resumed_as or given)
@@ -65,7 +94,7 @@ class Holders:
         except Unavailable:
             # A caller that names the holder itself may repeat the call in another process.
             if holder != given:
-                self._keep_for_repeat(_Unanswered(query_id, holder), lease_s + (query.get("max_wait_s") or 0))
+                self._keep_for_repeat(_Unanswered(query_id, holder), lease_s + longest_wait_s(query))
             raise
         except TollgateError:
             raise
@@ -73,13 +102,16 @@ class Holders:
             with suppress(TollgateError):
                 withdraw(self.release_deadline())
             raise
-        return self._own(answer, holder)
+        return self._own(answer, holder)._replace(submitted_at=submitted_at)
 
     def resume(self, query_id: str) -> Held:
         """Renews the lease until no earlier holder is promised any of it."""
         self._require_stand_in()
         holder = secrets.token_hex(8)
         answer = self._own(self.calls.resume(query_id, holder), holder).answer
+        placement = answer.record.placement
+        if not self._follow_speeds and placement and placement.floor < 1 and not placement.rigid:
+            raise Refused(400, f"{query_id} has a floor under 1. Give the client follow_speeds=True, and call pace().")
         while (wait_s := answer.record.resume_wait_s) or _is_mostly_spent(answer):
             _clock.sleep(max(LEAST_GAP_S, min(wait_s, LONGEST_POLL_GAP_S, answer.record.remaining_s / 3)))
             answer = self._own(self.calls.renew(query_id, self.calls.deadline()), holder).answer
@@ -148,6 +180,13 @@ class Holders:
             return if_unknown
         live = record.decision == "pending" or (record.held and not record.resumed_by)
         return live and self.calls.first_holder(query_id, deadline) == holder
+
+
+def _may_be_slowed(query: Query) -> bool:
+    can_slow = query.get("can_slow")
+    if can_slow is None:
+        return query.get("finish_within_s") is not None or query.get("preemptible") is True
+    return can_slow is True
 
 
 def _is_mostly_spent(answer: Answer) -> bool:

@@ -122,7 +122,15 @@ class Nodes:
         self._nodes = [Node(url, credentials) for url in urls]
         self.settings = {"urls": list(urls), "credentials": credentials.settings()}
 
-    def call(self, method: str, path: str, body: object, deadline: float, about: str | None = None) -> Reply:
+    def call(
+        self,
+        method: str,
+        path: str,
+        body: object,
+        deadline: float,
+        about: str | None = None,
+        waiting_since: float | None = None,
+    ) -> Reply:
         """Retries until a reply says something about the outcome. The deadline is by `_clock.now`."""
         payload = encode(body)
         barred_until = dict.fromkeys(self._nodes, 0.0)
@@ -135,6 +143,8 @@ class Nodes:
             timeout_s = min(SOCKET_TIMEOUT_S, max(0.25, (deadline - _clock.now()) / 2))
             within_s = timeout_s * ANSWER_WITHIN_S / SOCKET_TIMEOUT_S
             target = f"{path}{'&' if '?' in path else '?'}timeout_s={within_s:.3f}"
+            if waiting_since is not None:
+                target += f"&waited_s={_clock.now() - waiting_since:.3f}"
             reply = node.ask(method, target, payload, timeout_s, about)
             if not reply.inconclusive:
                 return reply

@@ -2,7 +2,7 @@
 
 import os
 import secrets
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 from urllib.parse import quote
@@ -13,7 +13,7 @@ from ._credentials import Credentials
 from ._holders import Held, Holders
 from ._nodes import Nodes
 from .model import Actual, Query, Record
-from .reservation import Reservation
+from .reservation import OnLost, OnSpeed, Reservation
 
 HOME_KEPT_S = 2
 
@@ -21,8 +21,16 @@ HOME_KEPT_S = 2
 class Client:
     """Any thread or forked child may use it. A call is retried under the same ID, at any node, for `patience_s`.
 
+<<<<<<< HEAD
     `token_file` and `ca_file` are read again as they change. With `stand_in`, a second process renews the leases while
     a call keeps the interpreter's lock.
+||||||| constructed merge base
+    `token_file` and `ca_file` are read again as they change.
+=======
+    `token_file` and `ca_file` are read again as they change. `follow_speeds` says that the program keeps its work to
+    `Reservation.speed`. Without it, every query reserves in full. With it, more of them end on time. It is off since a
+    program that ignores speeds would use cores that are not its own. See journal/holders-and-speeds.md.
+>>>>>>> 55539368
     """
 
     def __init__(
@@ -33,40 +41,52 @@ class Client:
         token_file: str | os.PathLike[str] | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         patience_s: float = 60,
+<<<<<<< HEAD
         stand_in: bool = True,
+||||||| constructed merge base
+=======
+        follow_speeds: bool = False,
+>>>>>>> 55539368
     ) -> None:
         self._nodes = Nodes([urls] if isinstance(urls, str) else urls, Credentials(token, token_file, ca_file))
         self._calls = Calls(self._nodes, patience_s)
+<<<<<<< HEAD
         self._holders = Holders(self._calls, stand_in=stand_in)
+||||||| constructed merge base
+        self._holders = Holders(self._calls)
+=======
+        self._holders = Holders(self._calls, follow_speeds=follow_speeds)
+>>>>>>> 55539368
         self._homes: dict[str, tuple[float, str]] = {}
         _exits.catch_sigterm()
 
     @contextmanager
-    def reserve(self, query: Query, *, on_lost: Callable[[str], None] | None = None) -> Iterator[Reservation]:
+    def reserve(self, query: Query, *, on_lost: OnLost = None, on_speed: OnSpeed = None) -> Iterator[Reservation]:
         """Submits the query, renews its lease while the block runs, and then completes it.
 
         It raises `NotAdmitted` in place of entering the block, and `LeaseLost` after a block that outran its lease. An
-        exception in the block cancels the query. `on_lost` is called with the reason, on another thread. Of all the
-        calls with one ID, in any process, at most one enters its block.
+        exception in the block cancels the query. `on_lost` is called with the reason, and `on_speed` with each new
+        speed, on other threads. Of all the calls with one ID, in any process, at most one enters its block.
         """
         with _exits.block():
-            yield from self._hold(self._holders.admit(query), on_lost)
+            yield from self._hold(self._holders.admit(query), on_lost, on_speed)
 
     @contextmanager
-    def resume(self, query_id: str, *, on_lost: Callable[[str], None] | None = None) -> Iterator[Reservation]:
+    def resume(self, query_id: str, *, on_lost: OnLost = None, on_speed: OnSpeed = None) -> Iterator[Reservation]:
         """As `reserve`, for a query that was submitted earlier.
 
         It waits for the query's decision, and until whatever was promised to an earlier holder has run out. That holder
         loses its lease.
         """
         with _exits.block():
-            yield from self._hold(self._holders.resume(query_id), on_lost)
+            yield from self._hold(self._holders.resume(query_id), on_lost, on_speed)
 
-    def _hold(self, held: Held, on_lost: Callable[[str], None] | None) -> Iterator[Reservation]:
-        reservation = Reservation(held, self._holders, on_lost)
+    def _hold(self, held: Held, on_lost: OnLost, on_speed: OnSpeed) -> Iterator[Reservation]:
+        reservation = Reservation(held, self._holders, on_lost, on_speed)
         with _exits.meanwhile(reservation._give_up):
             try:
                 reservation._keep()
+                reservation._await_start()
                 reservation.check()
                 yield reservation
                 reservation._complete()

@@ -59,3 +59,11 @@ class NotAdmitted(_AboutRecord):
 
 class LeaseLost(TollgateError):
     """The lease ended, or could not be renewed, while the work ran."""
+
+
+class GaveUp(LeaseLost):
+    """The query had only spare capacity, and was held back until even full speed would be late."""
+
+
+class Preempted(LeaseLost):
+    """Preemptible work that cannot slow has lost its spare capacity. It may start again under a new ID."""

@@ -38,6 +38,9 @@ class Query(_RequiredQuery, total=False):
     compute_sites: list[str]
     single_site: bool
     replaces: str
+    finish_within_s: float
+    can_slow: bool
+    preemptible: bool
 
 
 class Actual(TypedDict, total=False):
@@ -46,6 +49,7 @@ class Actual(TypedDict, total=False):
     gb: float
     core_s: float
     link_bytes: dict[str, int]
+    full_speed_s: float
 
 
 @dataclass(frozen=True)
@@ -60,11 +64,37 @@ class Part:
 
 
 @dataclass(frozen=True)
+class Deadline:
+    """The query's own or its tenant's default, and the least time that it is likely to need at full speed."""
+
+    finish_within_s: float
+    shortest_s: float
+
+
+@dataclass(frozen=True)
+class Speed:
+    """A fraction of full speed, the cores that this allows at each site, and the site or link that slows it."""
+
+    speed: float
+    cores: dict[str, float]
+    limited_by: str | None
+
+
+@dataclass(frozen=True)
 class Placement:
+    """`floor` is the speed that is reserved, from 0 to 1. It is under 1 only with a deadline, or if `preemptible`.
+
+    `rigid` work is preemptible and cannot slow, so it runs at full speed or is stopped.
+    """
+
     parts: list[Part]
     millicores: dict[str, int]
     kbps: dict[str, int]
     usd: float
+    floor: float = 1
+    deadline: Deadline | None = None
+    preemptible: bool = False
+    rigid: bool = False
 
     @property
     def sites(self) -> list[str]:
@@ -74,7 +104,13 @@ class Placement:
     @staticmethod
     def from_json(body: dict[str, Any]) -> Placement:
         parts = [Part(p["input"], p["share"], p["site"], p["route"], p["result_route"]) for p in body["parts"]]
-        return Placement(parts, body["reserved"]["millicores"], body["reserved"]["kbps"], body["usd"])
+        reserved, terms = body["reserved"], body.get("deadline")
+        deadline = Deadline(terms["finish_within_s"], terms["shortest_s"]) if terms else None
+        floor, preemptible = body.get("floor", 1), "preemptible" in body
+        rigid = preemptible and not body["preemptible"]["can_slow"]
+        return Placement(
+            parts, reserved["millicores"], reserved["kbps"], body["usd"], floor, deadline, preemptible, rigid
+        )
 
 
 @dataclass(frozen=True)

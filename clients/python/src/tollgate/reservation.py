@@ -1,38 +1,73 @@
 """An admitted query whose lease a thread keeps alive."""
 
 import logging
+import math
 import os
 import threading
 from collections.abc import Callable
+from functools import partial
 
 from . import _clock
+from ._calls import Grant
 from ._holders import LEAST_GAP_S, Held, Holders
+<<<<<<< HEAD
 from ._promise import RESUMED, Promise, why_lost
 from .errors import LeaseLost, NotAdmitted, Refused, TollgateError
 from .model import Actual, Query, Record
+||||||| constructed merge base
+from ._promise import TOO_LATE, Promise
+from .errors import LeaseLost, NotAdmitted, Refused, TollgateError
+from .model import Actual, Query, Record
+=======
+from ._promise import TOO_LATE, Promise
+from ._throttle import SLACK_S, Throttle
+from .errors import GaveUp, LeaseLost, NotAdmitted, Preempted, Refused, TollgateError
+from .model import Actual, Query, Record, Speed
+>>>>>>> 55539368
 
 ENDED = "The reservation's block has ended."
+<<<<<<< HEAD
+||||||| constructed merge base
+RESUMED = "Another holder has resumed the query."
+=======
+RESUMED = "Another holder has resumed the query."
+HOPELESS = "The query gave up: it had only spare capacity, and too little to finish by its deadline."
+UNCONFIRMED = "The query was preempted: its spare capacity could not be confirmed in time."
+NEVER_STARTED = "The query was preempted before it started: other work took the spare capacity."
+# A rigid query is admitted only if there seems to be spare for it. If none comes, another got there first.
+LONGEST_START_S = 30
+# The sites give a rigid replacement the old query's spare only after its holder has left that. It may run meanwhile.
+TAKEOVER_S = 2.0
+>>>>>>> 55539368
 CHILD_POLL_S = 0.1
+SPEED_PERIOD_S = 0.5
+SPEED_PATIENCE_S = 2.0
 LOG = logging.getLogger(__package__)
+
+OnLost = Callable[[str], None] | None
+OnSpeed = Callable[[Speed], None] | None
 
 
 class Reservation:
     """Made by `Client.reserve`. Set `actual` before the block ends to report what the query used.
 
-    A forked child sees the lease as its parent keeps it, and neither renews nor ends it.
+    A forked child sees the lease as its parent keeps it, and neither renews nor ends it. Its speed falls to the floor.
     """
 
-    def __init__(self, held: Held, holders: Holders, on_lost: Callable[[str], None] | None) -> None:
+    def __init__(self, held: Held, holders: Holders, on_lost: OnLost, on_speed: OnSpeed) -> None:
         self.actual: Actual | None = None
         self._holders = holders
         self._calls = holders.calls
         self._on_lost = on_lost
+        self._on_speed = on_speed
+        self._asks_for_speeds = False
         self._pid = os.getpid()
         self._promise = Promise()
         self._lost = {self._pid: threading.Event()}
         self._changed = threading.Condition()
         self._over = False
         self._work_must_stop = False
+        self._preempted = False
         self._replacing = False
         self._renew_at = 0.0
         self._take(held)
@@ -48,17 +83,33 @@ class Reservation:
 
     @property
     def remaining_s(self) -> float:
-        """How long the work may run if no further renewal succeeds."""
+        """How long the work may run if no further renewal succeeds, or if rigid work is granted no further speed."""
         return self._promise.remaining_s
 
     @property
     def may_run(self) -> bool:
         return self.remaining_s > 0
 
+    @property
+    def speed(self) -> Speed:
+        """How fast the work may run at this moment, from its floor to 1. For the lease, see `may_run`."""
+        return self._throttle.speed
+
     def check(self) -> None:
         """Raises `LeaseLost` if the work must stop. Call it between steps."""
         if not self.may_run:
-            raise LeaseLost(self._promise.why_over)
+            why = self._promise.why_over
+            if why == TOO_LATE and self._granted_until < self._promised_until:
+                raise Preempted(UNCONFIRMED)
+            if self._preempted:
+                raise Preempted(why)
+            raise GaveUp(why) if why == HOPELESS else LeaseLost(why)
+
+    def pace(self) -> None:
+        """As `check`, but first sleeps as long as keeps this thread to the speed. Call it before each short step."""
+        throttle = self._throttle
+        throttle.pace(lambda: self.may_run and throttle is self._throttle)
+        self.check()
 
     def replace(self, query: Query) -> None:
         """Moves, grows or shrinks: reserves the query, which needs a new ID, in place of this one.
@@ -76,7 +127,15 @@ class Reservation:
             with self._changed:
                 self._lose_if_late()
                 self._take(held)
+<<<<<<< HEAD
                 self._call_stand_in()
+||||||| constructed merge base
+=======
+                if self.placement.rigid:
+                    self._granted_until = _clock.now() + TAKEOVER_S
+                    self._publish_promise()
+                self._follow_speeds()
+>>>>>>> 55539368
         except NotAdmitted as refusal:
             if refusal.record.reason == "not_held":
                 with self._changed:
@@ -101,6 +160,18 @@ class Reservation:
         self._call_stand_in()
         self._start(self._renew)
         self._start(self._watch)
+        self._follow_speeds()
+        if self._on_speed:
+            self._start(partial(self._tell_speeds, self._on_speed))
+
+    def _await_start(self) -> None:
+        """Rigid work knows nothing of speeds, so its block is entered only once it may run."""
+        give_up_at = _clock.now() + LONGEST_START_S
+        while self.placement.rigid and not self._started and self.may_run:
+            _clock.sleep(SLACK_S)
+            if _clock.now() >= give_up_at:
+                with self._changed:
+                    self._preempt(NEVER_STARTED)
 
     def _complete(self) -> None:
         """Raises `LeaseLost` if the lease had ended, and what is wrong with `actual` once the query is completed."""
@@ -109,7 +180,10 @@ class Reservation:
             return
         self.stop_renewing()
         try:
-            record = self._release(self.id, "complete", self.actual, self._holders.release_deadline())
+            actual: object = self.actual
+            if (self.placement.deadline or self.placement.preemptible) and self._throttle.saw_all_the_work:
+                actual = {"full_speed_s": self._throttle.done_s, **(self.actual or {})}
+            record = self._release(self.id, "complete", actual, self._holders.release_deadline())
         except (Refused, TypeError, ValueError):
             self._heed(self._release(self.id, "complete", None, self._holders.release_deadline()))
             raise
@@ -151,12 +225,26 @@ class Reservation:
             raise NotAdmitted(record)
         self.id = record.id
         self.placement = record.placement
+        self._throttle = Throttle(record.placement, held.submitted_at)
         # The placement's sites and links that did not answer, as of the last renewal.
         self.down = record.down
         self._holder = held.holder
         self._resumed_as = record.resumed_by
         self._released = False
+<<<<<<< HEAD
+||||||| constructed merge base
+        self._promised_until = held.answer.promised_until
+=======
+        self._promised_until = held.answer.promised_until
+        # Only rigid work starts, and has a grant that ends it.
+        self._started = False
+        self._granted_until = math.inf
+        self._publish_promise()
+
+    def _publish_promise(self) -> None:
+>>>>>>> 55539368
         if not self._over:
+<<<<<<< HEAD
             self._promise.until = held.answer.promised_until
 
     def _call_stand_in(self) -> None:
@@ -164,6 +252,11 @@ class Reservation:
             if self._holders.stand_in and not self._over:
                 order = {"id": self.id, "holder": self._holder, "nodes": self._calls.nodes.settings}
                 self._promise.call_stand_in(order)
+||||||| constructed merge base
+            self._promise.until = self._promised_until
+=======
+            self._promise.until = min(self._promised_until, self._granted_until)
+>>>>>>> 55539368
 
     def _start(self, action: Callable[[], None]) -> None:
         threading.Thread(target=action, name=f"tollgate {self.id}", daemon=True).start()
@@ -172,7 +265,7 @@ class Reservation:
         while True:
             with self._changed:
                 # Two thirds of the promise are left for retries.
-                self._renew_at = _clock.now() + max(LEAST_GAP_S, self.remaining_s / 3)
+                self._renew_at = _clock.now() + max(LEAST_GAP_S, (self._promised_until - _clock.now()) / 3)
                 while not self._over and _clock.now() < self._renew_at:
                     _clock.wait(self._changed, self._renew_at)
                 if not self.may_run:
@@ -197,8 +290,73 @@ class Reservation:
         elif record.resumed_by not in (None, self._holder):
             self._lose(RESUMED)
         elif not self._over:
+<<<<<<< HEAD
             self._promise.until = max(self._promise.until, promised_until)
+||||||| constructed merge base
+            self._promise.until = self._promised_until = max(self._promised_until, promised_until)
+=======
+            self._promised_until = max(self._promised_until, promised_until)
+            self._publish_promise()
+>>>>>>> 55539368
             self.down = record.down
+
+    def _follow_speeds(self) -> None:
+        if self.placement.floor < 1 and not self._asks_for_speeds:
+            self._asks_for_speeds = True
+            self._start(self._ask_for_speeds)
+
+    def _ask_for_speeds(self) -> None:
+        while self.may_run:
+            again_at = _clock.now() + SPEED_PERIOD_S
+            if self.placement.floor < 1:
+                self._ask_for_speed(self.id)
+            with self._changed:
+                if self._throttle.is_hopeless:
+                    self._lose(HOPELESS)
+                while not self._over and _clock.now() < again_at:
+                    _clock.wait(self._changed, again_at)
+
+    def _ask_for_speed(self, query_id: str) -> None:
+        try:
+            answer = self._calls.speed(query_id, _clock.now() + SPEED_PATIENCE_S)
+        except TollgateError as fault:
+            # The last answer runs out in its own time.
+            LOG.info("%s was not told its speed: %s", query_id, fault)
+            return
+        with self._changed:
+            if not isinstance(answer, Grant):
+                self._renewed(answer, 0)
+            elif query_id == self.id:
+                self._throttle.accept(answer.speed, answer.until)
+                if self.placement.rigid:
+                    self._run_or_stop(answer)
+                self._changed.notify_all()
+
+    def _run_or_stop(self, grant: Grant) -> None:
+        """Rigid work cannot pause, so it is over at its first gap, even if a later answer would let it run."""
+        self._lose_if_late()
+        if grant.speed.speed < 1:
+            if self._started or grant.why_stopped:
+                self._preempt(grant.why_stopped or UNCONFIRMED)
+        elif grant.until > _clock.now():
+            self._started = True
+            self._granted_until = grant.until
+            self._publish_promise()
+
+    def _tell_speeds(self, listener: Callable[[Speed], None]) -> None:
+        """A request can be stuck for longer than a speed holds, so this has a thread of its own."""
+        told = None
+        while True:
+            with self._changed:
+                while not self._over and self.speed == told:
+                    _clock.wait(self._changed, self._throttle.falls_at)
+                if self._over:
+                    return
+                told = self.speed
+            try:
+                listener(told)
+            except Exception:
+                LOG.exception("on_speed of %s failed", self.id)
 
     def _watch(self) -> None:
         with self._changed:
@@ -214,8 +372,24 @@ class Reservation:
         lost.set()
 
     def _lose_if_late(self) -> None:
+<<<<<<< HEAD
         if not self.may_run:
             self._lose(self._promise.why_over)
+||||||| constructed merge base
+        if not self.may_run:
+            self._lose(TOO_LATE)
+=======
+        if self.may_run:
+            return
+        if self._granted_until < self._promised_until:
+            self._preempt(UNCONFIRMED)
+        else:
+            self._lose(TOO_LATE)
+>>>>>>> 55539368
+
+    def _preempt(self, why: str) -> None:
+        self._preempted |= not self._over
+        self._lose(why)
 
     def _lose(self, why: str) -> None:
         if not self._over:

@@ -9,13 +9,16 @@ import "./search.js";
 import { showTables } from "./tables.js";
 import { showTenantsLimits } from "./tenants.js";
 import { showNowTotals } from "./totals.js";
-import { clock, duration } from "./units.js";
+import { clock, duration, isQuota } from "./units.js";
 
 const PERIOD_MS = 1000;
 /** A node waits 2 s for a silent cell, and may first finish another reader's round. Past that, it is at fault itself. */
 const OVERDUE_MS = 6000;
 /** Most changes of the topology change a capacity too, and are then read at once. */
 const TOPOLOGY_PERIOD_MS = 30_000;
+
+/** With more tenants, all their quotas would be megabytes each second, so the page asks for the fullest. */
+const MANY_TENANTS = 500;
 
 let node = "";
 let topology = null;
@@ -39,8 +42,10 @@ Promise.all([first("nowdrawn"), first("daydrawn")]).then(
 async function refresh() {
   try {
     node ||= (await get("live")).node;
-    const view = await get("v1/capacity");
-    await followTopology(view.resources);
+    if (!topology) await readTopology();
+    const large = topology.tenants?.length > MANY_TENANTS;
+    const view = await get(large ? `v1/capacity?quotas=${MANY_TENANTS}` : "v1/capacity");
+    await followTopology(view.resources.filter(({ name }) => !large || !isQuota(name)));
     document.querySelector("main").hidden = false;
     showResources(view.resources);
     showRates(view.cells, performance.now());
@@ -60,7 +65,7 @@ async function refresh() {
 
 async function followTopology(resources) {
   const capacities = resources.map(({ name, capacity }) => `${name} ${capacity}`).join();
-  if (capacities !== knownCapacities) await readTopology();
+  if (knownCapacities && capacities !== knownCapacities) await readTopology();
   knownCapacities = capacities;
 }
 

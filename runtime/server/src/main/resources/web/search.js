@@ -1,10 +1,9 @@
 import { get, poll } from "./api.js";
 import { byId, hint, html, render, table } from "./dom.js";
 import { showPlacement } from "./map.js";
+import { CELL_TIMEOUT_S, queryPath, readSpeed, speedSentence, termsSentence } from "./pace.js";
 import { amount, clock, dollars, duration, number, percent } from "./units.js";
 
-/** Short, so that the node says which cell is silent before the page gives up on the node. */
-const CELL_TIMEOUT_S = 2;
 const MOST_PAGES_SEARCHED = 10;
 const PERIOD_MS = 1000;
 const PASTED_EDGES = /^[\s"'`‘’“”\p{Cf}]+|[\s"'`‘’“”\p{Cf}]+$/gu;
@@ -27,7 +26,13 @@ const refresh = poll(look, PERIOD_MS);
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
   follow(byId("query-id").value.replace(PASTED_EDGES, ""));
+<<<<<<< HEAD
   byId("query").scrollIntoView({ block: "center" });
+||||||| constructed merge base
+=======
+  // On a phone, an incident's problems fill the screen above the answer.
+  if (byId("query").getBoundingClientRect().top > innerHeight / 2) byId("query").scrollIntoView();
+>>>>>>> 55539368
 });
 
 byId("query-id").addEventListener("input", (event) => event.target.value || follow(""));
@@ -51,11 +56,12 @@ function follow(id) {
 async function look() {
   const own = followed;
   if (!own || own.settled) return;
-  const path = `v1/queries/${encodeURIComponent(own.id)}`;
+  const path = queryPath(own.id);
   const record = await get(`${path}?peek=true&timeout_s=${CELL_TIMEOUT_S}`).catch((failure) => ({ failure }));
   const decided = record.decision === "admit" || record.decision === "reject";
   if (decided) own.asked ??= await get(`${path}/query?timeout_s=${CELL_TIMEOUT_S}`).catch(() => null);
   if (record.decision === "pending") record.inLine = await placeInLine(own.id);
+  if (record.lease?.state === "held") record.now = await readSpeed(own.id, record.placement.floor);
   if (own !== followed) return;
   own.settled = decided && record.lease?.state !== "held";
   show(own.id, explain(record, own.asked));
@@ -92,6 +98,10 @@ function explain(record, asked) {
 }
 
 function explainWait(row) {
+  if (row?.unattended) {
+    const why = "its client has stopped asking, and it is not admitted until that asks again";
+    return html("p", {}, html("b", {}, "Waiting"), ` since ${clock(row.time)}: ${why}.`);
+  }
   if (!row?.reason) return html("p", {}, html("b", {}, "Not decided yet."));
   const { tenant, time, cores, reason, blocked_by: blockers } = row;
   const inTheWay = blockers.length > 0 ? ` In the way: ${blockers.join(", ")}.` : "";
@@ -107,7 +117,7 @@ function inputName(asked, index) {
   return input?.name || (input ? `${number(input.gb)} GB at ${input.sites.join(", ")}` : `input ${index + 1}`);
 }
 
-function explainAdmission({ placement, lease }, asked) {
+function explainAdmission({ placement, lease, now }, asked) {
   const path = (route) => (route.length === 1 ? "stays" : route.join(" → "));
   const held =
     lease.remaining_s > 0
@@ -128,6 +138,9 @@ function explainAdmission({ placement, lease }, asked) {
       html("b", { class: "admitted" }, "Admitted"),
       `, with a transfer bill of ${dollars(placement.usd)}. ${state}`,
     ),
+    placement.deadline || placement.preemptible
+      ? html("p", {}, termsSentence(placement), lease.state === "held" ? [" ", html("b", {}, speedSentence(now))] : [])
+      : [],
     lease.down?.length > 0
       ? html("p", { class: "warning" }, `Down or cut off: ${lease.down.join(", ")}. Its client must move it, or wait.`)
       : [],

@@ -1,5 +1,5 @@
 // What a tenant holds comes from the cells' last day. What counts against its limits comes from the capacity view,
-// as in `topology show`. The two differ: a limit counts only later admissions, and `*` counts many tenants.
+// as in `topology show`. The two differ: a limit counts only later admissions, and `*` or a parent counts many tenants.
 
 import { bars, meter } from "./charts.js";
 import { action, byId, hint, html, render, table } from "./dom.js";
@@ -10,17 +10,31 @@ const OTHERS = "*";
 const QUOTAS = [
   ["max_cores", "cores", ""],
   ["max_gbps", "bandwidth", ""],
+  ["max_running", "running", ""],
   ["max_daily_usd", "usd-day", " today"],
   ["max_monthly_usd", "usd-month", " this month"],
 ];
-const SETTINGS = ["max_value", "max_lease_s", "max_query_usd", "default_max_wait_s"];
+const SETTINGS = [
+  "weight",
+  "max_value",
+  "max_lease_s",
+  "max_run_s",
+  "max_query_usd",
+  "default_max_wait_s",
+  "default_deadline",
+];
 
 let day = null;
 let firstSlot = 0;
 let resources = new Map();
 let limits = [];
+<<<<<<< HEAD
 /** Each tenant's place in the last order. */
 let places = new Map();
+||||||| constructed merge base
+=======
+let places = new Map();
+>>>>>>> 55539368
 
 document.addEventListener("unfold", draw);
 
@@ -42,10 +56,18 @@ const isListed = (use) => use.limit !== undefined && use.limit.name !== OTHERS;
 function draw() {
   if (!day) return;
   const busiest = day.tenants.toSorted((a, b) => refusals(b) - refusals(a) || b.millicores - a.millicores);
+<<<<<<< HEAD
   // Rows must not move under the keyboard.
   const place = (use) => places.get(use.tenant) ?? places.size;
   if (byId("tenant-rows").matches(":focus-within")) busiest.sort((a, b) => place(a) - place(b));
   places = new Map(busiest.map((use, index) => [use.tenant, index]));
+||||||| constructed merge base
+=======
+  // Rows must not move under the keyboard's focus.
+  const placeOf = (use) => places.get(use.tenant) ?? places.size;
+  if (byId("tenant-rows").matches(":focus-within")) busiest.sort((a, b) => placeOf(a) - placeOf(b));
+  places = new Map(busiest.map((use, place) => [use.tenant, place]));
+>>>>>>> 55539368
   const listed = firstRows("tenants", busiest.filter(isListed));
   const others = firstRows(
     "tenants",
@@ -94,10 +116,12 @@ function tenantRow(use) {
     shown(number(use.millicores / 1e3)),
     shown(number(use.kbps / 1e6)),
     isListed(use) ? limitLines(limit) : hint(limit ? `shares those of ${OTHERS}` : "none"),
-    [
-      bars("spark", `The cores of ${tenant} over the last day`, cores, { limit: ownQuota }),
-      hint(`top 5-min mean ${shown(number(Math.max(...cores)))}`),
-    ],
+    cores.length === 0
+      ? hint("too many tenants")
+      : [
+          bars("spark", `The cores of ${tenant} over the last day`, cores, { limit: ownQuota }),
+          hint(`top 5-min mean ${shown(number(Math.max(...cores)))}`),
+        ],
     shown(count(use.admitted)),
     reasons.length === 0
       ? shown("0")
@@ -114,6 +138,8 @@ function tenantRow(use) {
 
 function limitLines(limit) {
   const settings = SETTINGS.filter((field) => field in limit).map((field) => `${field} ${number(limit[field])}`);
+  if (limit.preemptible) settings.push("preemptible");
+  if ("parent" in limit) settings.unshift(`under ${limit.parent}`);
   return [
     QUOTAS.filter(([field]) => field in limit).map(([, kind, words]) => quotaLine(`${kind}:${limit.name}`, words)),
     Object.keys(limit.guaranteed_cores ?? {}).map((site) =>
@@ -125,7 +151,7 @@ function limitLines(limit) {
 
 function quotaLine(name, words) {
   const quota = resources.get(name);
-  if (!quota) return [];
+  if (!quota) return html("div", {}, hint(`${name} is not among the fullest`));
   const known = quota.figures !== "unknown";
   const used = known ? `${quota.stranded > 0 ? "up to " : ""}${amount(name, quota.reserved)}` : "?";
   const note = caveat(quota) === "closed" ? "" : caveat(quota);

@@ -44,6 +44,7 @@ export const isQuota = (name) => name.includes(":");
 /** Turns millicores, kbit/s or millionths of a dollar into cores, Gbit/s or dollars. */
 export const amount = (name, value) => {
   if (/^usd-(day|month):/.test(name)) return dollars(value / 1e6);
+  if (name.startsWith("running:")) return `${count(value)} ${value === 1 ? "query" : "queries"}`;
   return isLink(name) || name.startsWith("bandwidth:")
     ? `${number(value / 1e6)} Gbit/s`
     : `${number(value / 1e3)} cores`;

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.util.TokenBuffer;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Speed;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.function.ObjIntConsumer;
@@ -15,11 +16,14 @@ import java.util.function.ObjIntConsumer;
 /** Reads the results of one batch, whole or as lines, and hands each on with its place in the batch. */
 final class BatchReplies {
     private static final ObjectReader RECORDS = Json.TOLERANT.readerFor(QueryRecord.class);
+    private static final ObjectReader SPEEDS = Json.TOLERANT.readerFor(Speed.class);
 
+    private final Class<?> type;
     private final ObjIntConsumer<Reply> replies;
     private final ByteArrayOutputStream unread = new ByteArrayOutputStream(0);
 
-    BatchReplies(ObjIntConsumer<Reply> replies) {
+    BatchReplies(Class<?> type, ObjIntConsumer<Reply> replies) {
+        this.type = type;
         this.replies = replies;
     }
 
@@ -63,7 +67,7 @@ final class BatchReplies {
         int index = place;
         int status = Exchange.NO_REPLY;
         double retryAfterS = 0;
-        QueryRecord record = null;
+        Object body = null;
         TokenBuffer kept = null;
         for (String field = json.nextFieldName(); field != null; field = json.nextFieldName()) {
             json.nextToken();
@@ -73,7 +77,7 @@ final class BatchReplies {
                 case "retry_after_s" -> retryAfterS = json.getValueAsDouble();
                 case "body" -> {
                     if (status == 200) {
-                        record = RECORDS.readValue(json);
+                        body = (type == Speed.class ? SPEEDS : RECORDS).readValue(json);
                     } else {
                         kept = new TokenBuffer(json);
                         kept.copyCurrentStructure(json);
@@ -82,10 +86,10 @@ final class BatchReplies {
                 default -> json.skipChildren();
             }
         }
-        if (record != null) {
-            replies.accept(new Reply(status, record, "", 0), index);
+        if (body != null) {
+            replies.accept(new Reply(status, body, "", 0), index);
         } else if (kept != null) {
-            replies.accept(Reply.read(status, kept.asParser(), QueryRecord.class, retryAfterS), index);
+            replies.accept(Reply.read(status, kept.asParser(), type, retryAfterS), index);
         } else {
             throw new JsonParseException(json, "A result has no body.");
         }

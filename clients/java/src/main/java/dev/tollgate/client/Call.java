@@ -1,11 +1,14 @@
 package dev.tollgate.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Speed;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +22,7 @@ final class Call {
     enum Pace {
         RENEWAL(2),
         HEALTH(0),
+        SPEED(1),
         QUICK(3),
         DECISION(5),
         /** Is soon told that it waits, so that it does not keep a connection from newer calls. */
@@ -40,7 +44,12 @@ final class Call {
             @Nullable String id,
             @Nullable Query query,
             @Nullable Actual actual,
-            @Nullable String holder) {}
+            @Nullable String holder,
+            @Nullable Double waitedS) {
+        Operation(Op op, @Nullable String id, @Nullable Query query, @Nullable Actual actual, @Nullable String holder) {
+            this(op, id, query, actual, holder, null);
+        }
+    }
 
     private record Ending(@Nullable Actual actual, @Nullable String holder) {}
 
@@ -73,7 +82,7 @@ final class Call {
     }
 
     static Call submit(Query query) {
-        Pace pace = query.maxWaitS() > 0 ? Pace.MAY_WAIT : Pace.DECISION;
+        Pace pace = query.longestWaitS() > 0 ? Pace.MAY_WAIT : Pace.DECISION;
         return new Call(pace, QueryRecord.class, query.id(), new Operation(Op.SUBMIT, null, query, null, null), null);
     }
 
@@ -85,6 +94,10 @@ final class Call {
     static Call ending(Op op, String id, @Nullable Actual actual, @Nullable String holder) {
         return new Call(
                 Pace.QUICK, QueryRecord.class, QueryId.check(id), new Operation(op, id, null, actual, holder), null);
+    }
+
+    static Call speed(String id) {
+        return new Call(Pace.SPEED, Speed.class, id, new Operation(Op.SPEED, id, null, null, null), null);
     }
 
     static Call document(HttpRequest request, Class<?> type) {
@@ -126,12 +139,20 @@ final class Call {
     /** When the cluster should have answered. Only it knows how long a tenant's default lets a query wait. */
     long dueUs() {
         Query query = query();
-        return Math.max(waitingAtUs, startedUs + (query == null ? 0 : (long) (query.maxWaitS() * 1e6)));
+        return Math.max(waitingAtUs, startedUs + (query == null ? 0 : (long) (query.longestWaitS() * 1e6)));
+    }
+
+    /** The operation as it is to leave now. A submit says how much of its deadline is spent, which a new leader cannot know. */
+    Operation leavingAt(long nowUs) {
+        Query query = query();
+        return query != null && query.mayHaveDeadline()
+                ? new Operation(Op.SUBMIT, null, query, null, null, Math.rint((nowUs - startedUs) / 1e3) / 1e3)
+                : requireNonNull(operation);
     }
 
     /** The call as a request of its own. Null for the IDs "." and "..", which a path cannot carry. */
     @Nullable
-    HttpRequest alone() {
+    HttpRequest alone(long nowUs) {
         if (operation == null || id.equals(".") || id.equals("..")) {
             return document;
         }
@@ -139,7 +160,9 @@ final class Call {
         String timeout = "?timeout_s=" + pace.timeoutS;
         Query query = operation.query();
         if (query != null) {
-            return new HttpRequest("PUT", path + timeout, Json.bytes(query));
+            Double waitedS = leavingAt(nowUs).waitedS();
+            return new HttpRequest(
+                    "PUT", path + timeout + (waitedS == null ? "" : "&waited_s=" + waitedS), Json.bytes(query));
         } else if (operation.op() == Op.GET) {
             return HttpRequest.get(path + timeout);
         }

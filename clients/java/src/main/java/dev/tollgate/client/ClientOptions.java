@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param patience how long a call is retried, beyond the time that its query waits for room
  * @param recorder is told of every request about an ID and of its reply, on the client's thread
  * @param retryBusy false: a submit that gets 429 at its first attempt fails with that status
+ * @param followSpeeds the program keeps its work to {@link Reservation#speed}. If not, its queries reserve in full.
+ *     With it, more of them end on time. It is off since a program that ignores speeds would use cores that are not its
+ *     own. Turn it on once the program obeys them. See journal/holders-and-speeds.md.
  */
 public record ClientOptions(
         List<URI> urls,
@@ -30,7 +33,8 @@ public record ClientOptions(
         Duration patience,
         Consumer<Exchange> recorder,
         Batching batching,
-        boolean retryBusy) {
+        boolean retryBusy,
+        boolean followSpeeds) {
     /** The cure for a malformed address. */
     public static final String URL_FORM =
             "Write it as https://HOST:PORT, or http://127.0.0.1:PORT for a local cluster.";
@@ -59,7 +63,7 @@ public record ClientOptions(
 
     public static ClientOptions of(List<URI> urls) {
         return new ClientOptions(
-                urls, null, null, null, Duration.ofSeconds(60), exchange -> {}, Batching.ADAPTIVE, true);
+                urls, null, null, null, Duration.ofSeconds(60), exchange -> {}, Batching.ADAPTIVE, true, false);
     }
 
     public static ClientOptions of(String url) {
@@ -67,38 +71,51 @@ public record ClientOptions(
     }
 
     public ClientOptions withUrls(List<URI> other) {
-        return new ClientOptions(other, token, tokenFile, authority, patience, recorder, batching, retryBusy);
+        return new ClientOptions(
+                other, token, tokenFile, authority, patience, recorder, batching, retryBusy, followSpeeds);
     }
 
     public ClientOptions withToken(@Nullable String other) {
-        return new ClientOptions(urls, other, null, authority, patience, recorder, batching, retryBusy);
+        return new ClientOptions(urls, other, null, authority, patience, recorder, batching, retryBusy, followSpeeds);
     }
 
     /** The token is that in the file, and follows it. A blank file holds none. */
     public ClientOptions withTokenFile(Path file) throws IOException {
         String text = Files.readString(file).replace("\uFEFF", "").strip();
         return new ClientOptions(
-                urls, text.isEmpty() ? null : text, file, authority, patience, recorder, batching, retryBusy);
+                urls,
+                text.isEmpty() ? null : text,
+                file,
+                authority,
+                patience,
+                recorder,
+                batching,
+                retryBusy,
+                followSpeeds);
     }
 
     public ClientOptions withAuthority(@Nullable Path other) {
-        return new ClientOptions(urls, token, tokenFile, other, patience, recorder, batching, retryBusy);
+        return new ClientOptions(urls, token, tokenFile, other, patience, recorder, batching, retryBusy, followSpeeds);
     }
 
     public ClientOptions withPatience(Duration other) {
-        return new ClientOptions(urls, token, tokenFile, authority, other, recorder, batching, retryBusy);
+        return new ClientOptions(urls, token, tokenFile, authority, other, recorder, batching, retryBusy, followSpeeds);
     }
 
     public ClientOptions withRecorder(Consumer<Exchange> other) {
-        return new ClientOptions(urls, token, tokenFile, authority, patience, other, batching, retryBusy);
+        return new ClientOptions(urls, token, tokenFile, authority, patience, other, batching, retryBusy, followSpeeds);
     }
 
     public ClientOptions withBatching(Batching other) {
-        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, other, retryBusy);
+        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, other, retryBusy, followSpeeds);
     }
 
     public ClientOptions withRetryBusy(boolean other) {
-        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, batching, other);
+        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, batching, other, followSpeeds);
+    }
+
+    public ClientOptions withFollowSpeeds(boolean other) {
+        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, batching, retryBusy, other);
     }
 
     /** Leaves the token out, so that it reaches no log. */

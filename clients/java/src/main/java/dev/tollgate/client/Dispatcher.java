@@ -23,7 +23,17 @@ final class Dispatcher {
     /** Two nodes that each take this long to fail could pass a call to and fro, while a third is sound. */
     private static final long STALL_US = 500_000;
 
-    /** The site stands for the ID's home, so that a cell that is down holds up no other cell's calls. */
+    /** With fewer calls open, their requests cost too little to be worth sharing. */
+    private static final int OPEN_CALLS_TO_SHARE = 64;
+
+    /** A dead cell's calls keep their batches open, so a site shares only for this long after its last answer. */
+    private static final long SHARE_AFTER_ANSWER_US = 100_000;
+
+    private static final String ANSWERING_SITES = "@";
+
+    private record Home(NodeState node, @Nullable String site) {}
+
+    /** The site stands for the ID's home, so that a cell that is down holds up no other cell's calls. Speeds come from a node's memory, so all share a lane. */
     private record LaneKey(
             NodeState node, Call.Pace pace, @Nullable String site) {}
 
@@ -31,6 +41,7 @@ final class Dispatcher {
     private final ClientOptions options;
     private final List<NodeState> nodes;
     private final Map<LaneKey, Lane> lanes = new HashMap<>();
+    private final Map<Home, Long> sharesUntilUs = new HashMap<>();
     private final Set<Call> open = new HashSet<>();
     private long answeredUs = Long.MIN_VALUE;
     private boolean closed;
@@ -83,10 +94,26 @@ final class Dispatcher {
             return;
         }
         lanes.computeIfAbsent(
-                        new LaneKey(node, call.pace, QueryId.siteOf(call.id)),
+                        new LaneKey(node, call.pace, laneOf(call, node, nowUs)),
                         key -> new Lane(
                                 loop, node, call.pace, options.batching(), (sent, reply) -> replied(node, sent, reply)))
                 .add(call);
+    }
+
+    /** A lane for each site would leave a busy client's batches nearly empty, so the sites that are answering share one. */
+    private @Nullable String laneOf(Call call, NodeState node, long nowUs) {
+        if (call.pace == Call.Pace.SPEED) {
+            return null;
+        }
+        String site = QueryId.siteOf(call.id);
+        return mayShare(call) && nowUs < sharesUntilUs.getOrDefault(new Home(node, site), Long.MIN_VALUE)
+                ? ANSWERING_SITES
+                : site;
+    }
+
+    /** Never a renewal, since one that another cell held up could cost a lease. */
+    private boolean mayShare(Call call) {
+        return open.size() >= OPEN_CALLS_TO_SHARE && (call.pace == Call.Pace.DECISION || call.pace == Call.Pace.QUICK);
     }
 
     /**
@@ -119,7 +146,10 @@ final class Dispatcher {
         } else if (reply.inconclusive() && !shed(call, reply)) {
             retry(node, call, reply, nowUs);
         } else {
-            answeredUs = nowUs;
+            answeredUs = call.pace == Call.Pace.SPEED ? answeredUs : nowUs;
+            if (reply.status() == 200 && mayShare(call)) {
+                sharesUntilUs.put(new Home(node, QueryId.siteOf(call.id)), nowUs + SHARE_AFTER_ANSWER_US);
+            }
             open.remove(call);
             call.answer.complete(reply);
         }
@@ -184,7 +214,7 @@ final class Dispatcher {
     }
 
     private void record(NodeState node, Call call, Reply reply, long nowUs) {
-        if (call.operation != null) {
+        if (call.operation != null && call.pace != Call.Pace.SPEED) {
             options.recorder()
                     .accept(new Exchange(
                                     call.operation.op(),

@@ -54,7 +54,7 @@ final class Flight {
         if (!batch || response.status() != 200) {
             return response.body().map(body -> replyToAll(response, body));
         }
-        BatchReplies results = new BatchReplies(this::reply);
+        BatchReplies results = new BatchReplies(calls.get(0).replyType, this::reply);
         if (String.valueOf(response.header("Content-Type")).startsWith(Transport.STREAMED)) {
             return response.stream(piece -> readLines(results, piece));
         }
@@ -95,8 +95,11 @@ final class Flight {
             replied.set(index);
             Call call = calls.get(index);
             Reply checked = reply.about(call.id);
-            // A node that is cut off from its cell still sends its 503s, and the documents that it holds itself.
-            if (!call.id.isEmpty() && checked.status() != Exchange.NO_REPLY && checked.status() < 500) {
+            // A node that is cut off from its cell still sends its 503s, and the speeds and documents that it holds.
+            if (!call.id.isEmpty()
+                    && call.pace != Call.Pace.SPEED
+                    && checked.status() != Exchange.NO_REPLY
+                    && checked.status() < 500) {
                 node.heard();
             }
             replies.accept(call, checked);

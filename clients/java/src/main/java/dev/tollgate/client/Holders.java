@@ -5,7 +5,6 @@ import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -20,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("CollectionUndefinedEquality") // Its sets of futures go by identity.
 final class Holders {
     private static final String CLOSED = "The client was closed.";
+    private static final String CANNOT_SLOW = " has a floor under 1, so it may not run at full speed."
+            + " Set ClientOptions.withFollowSpeeds(true), and keep the work to Reservation.speed().";
 
     /** A resume's wait ends as soon as the earlier holder says that it has stopped. */
     private static final double LONGEST_POLL_GAP_S = 1;
@@ -28,6 +29,8 @@ final class Holders {
     private final Loop loop;
     private final Dispatcher dispatcher;
     private final LeaseKeeper keeper;
+    private final SpeedKeeper speeds;
+    private final boolean followsSpeeds;
     private final Withdrawals withdrawals;
     private final Set<CompletableFuture<?>> releases = Collections.synchronizedSet(byIdentity());
 
@@ -36,12 +39,14 @@ final class Holders {
 
     private boolean closed;
 
-    Holders(TollgateClient client, Dispatcher dispatcher, Duration patience) {
+    Holders(TollgateClient client, Dispatcher dispatcher, ClientOptions options) {
         this.client = client;
         this.dispatcher = dispatcher;
         loop = client.loop;
         keeper = new LeaseKeeper(loop, dispatcher);
-        withdrawals = new Withdrawals(client, dispatcher, patience);
+        speeds = new SpeedKeeper(loop, dispatcher);
+        followsSpeeds = options.followSpeeds();
+        withdrawals = new Withdrawals(client, dispatcher, options.patience());
     }
 
     Handout handout(Consumer<Reservation> beforeTheCaller) {
@@ -49,7 +54,8 @@ final class Holders {
     }
 
     /** A query that replaces a resumed one must bear the name under which that was resumed. */
-    Handout reserve(Query query, @Nullable String resumedAs, Handout handout) {
+    Handout reserve(Query asked, @Nullable String resumedAs, Handout handout) {
+        Query query = withinAbility(asked);
         String given = resumedAs == null ? query.labels().get(Holder.LABEL) : null;
         String holder = resumedAs != null ? resumedAs : given != null ? given : withdrawals.holderFor(query.id());
         withdrawals.repeated(query.id(), holder);
@@ -74,7 +80,8 @@ final class Holders {
                         }));
     }
 
-    Handout reserveShared(Query query) {
+    Handout reserveShared(Query asked) {
+        Query query = withinAbility(asked);
         Call submit = Call.submit(query);
         String holder = query.labels().get(Holder.LABEL);
         withdrawals.repeated(query.id(), holder);
@@ -97,7 +104,7 @@ final class Holders {
         return start(
                 handout(decided -> {}),
                 renew,
-                renew.answer.thenApply(reply -> new Reservation(client, null, reply.anyRecord(), renew.sentUs)));
+                renew.answer.thenApply(reply -> new Reservation(client, null, reply.anyRecord(), renew.sentUs, null)));
     }
 
     /** Has {@link #close} wait for a release. */
@@ -130,6 +137,11 @@ final class Holders {
                         .thenComposeAsync(done -> released(), loop);
     }
 
+    /** A program that follows no speeds would run at full speed on part of a reservation. */
+    private Query withinAbility(Query query) {
+        return query.mayBeSlowed() && !followsSpeeds ? query.withCanSlow(false) : query;
+    }
+
     private Handout start(Handout handout, Call first, CompletableFuture<Reservation> decided) {
         loop.execute(() -> {
             if (closed) {
@@ -138,19 +150,43 @@ final class Holders {
             }
             undecided.add(handout);
             dispatcher.start(first);
-            var unused = decided.whenComplete((reservation, fault) -> handOver(handout, reservation, fault));
+            var unused = decided.whenComplete((reservation, fault) -> handOver(handout, first, reservation, fault));
             var unusedToo = beforeClosing(handout.ifCalledOff(() -> callOff(handout, first)));
         });
         return handout;
     }
 
-    private void handOver(Handout handout, Reservation reservation, @Nullable Throwable fault) {
+    private void handOver(Handout handout, Call first, Reservation reservation, @Nullable Throwable fault) {
         undecided.remove(handout);
         if (fault != null) {
             handout.fail(cause(fault));
+        } else if (reservation.kept() && reservation.placement().rigid()) {
+            handOverRigid(handout, first, reservation);
+        } else if (!followsSpeeds && reservation.isKeptInPart()) {
+            // Only a resume gets here. The lease is left for a holder that can slow, or to expire.
+            handout.fail(new TollgateException(400, reservation.id() + CANNOT_SLOW, reservation.record()));
         } else {
             keeper.keep(reservation);
+            speeds.follow(reservation);
             handout.give(reservation);
+        }
+    }
+
+    /** Its caller knows nothing of speeds, so it gets the reservation only once the work may run. */
+    private void handOverRigid(Handout handout, Call first, Reservation reservation) {
+        Query query = first.query();
+        boolean alreadyRuns =
+                query == null ? first.operation != null && first.operation.op() == Op.RENEW : query.replaces() != null;
+        keeper.keep(reservation);
+        if (alreadyRuns) {
+            speeds.takeOver(reservation, query);
+            handout.give(reservation);
+        } else {
+            undecided.add(handout);
+            speeds.awaitStart(reservation, () -> {
+                undecided.remove(handout);
+                handout.give(reservation);
+            });
         }
     }
 
@@ -168,14 +204,15 @@ final class Holders {
     /** A promise counts from when it was asked for, so little may be left of it after a long wait. */
     private CompletableFuture<Reservation> withFreshLease(
             Query query, @Nullable String holder, Reply decided, Call submit) {
-        Reservation reservation = new Reservation(client, holder, decided.body(QueryRecord.class), submit.sentUs);
+        Reservation reservation =
+                new Reservation(client, holder, decided.body(QueryRecord.class), submit.sentUs, submit.startedUs);
         if (!reservation.kept() || reservation.remaining().toMillis() > query.leaseS() * 500) {
             return CompletableFuture.completedFuture(reservation);
         }
         Call renew = Call.about(Op.RENEW, query.id());
         return dispatcher
                 .ask(renew)
-                .thenApply(reply -> new Reservation(client, holder, reply.anyRecord(), renew.sentUs));
+                .thenApply(reply -> new Reservation(client, holder, reply.anyRecord(), renew.sentUs, submit.startedUs));
     }
 
     /** Renews a resumed lease until no earlier holder is promised any of it. */
@@ -187,7 +224,7 @@ final class Holders {
 
     private void waitOut(
             String holder, QueryRecord record, Call asked, Handout handout, CompletableFuture<Reservation> alone) {
-        Reservation reservation = new Reservation(client, holder, record, asked.sentUs);
+        Reservation reservation = new Reservation(client, holder, record, asked.sentUs, null);
         Lease lease = record.lease();
         Lease.Resumed resumed = lease == null ? null : lease.resumed();
         if (lease == null

@@ -1,7 +1,5 @@
 package dev.tollgate.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tollgate.formats.Json;
 import io.vertx.core.Future;
 import java.io.ByteArrayOutputStream;
@@ -54,7 +52,7 @@ final class Lane implements Connections.User {
         };
         if (gatherMs > 0) {
             loop.after(gatherMs * 1000L, () -> node.whenFree(this));
-        } else if (pace == Call.Pace.RENEWAL) {
+        } else if (pace == Call.Pace.RENEWAL || pace == Call.Pace.SPEED) {
             loop.execute(() -> node.whenFree(this));
         } else {
             node.whenFree(this);
@@ -71,7 +69,7 @@ final class Lane implements Connections.User {
         HttpRequest alone = (gathered.size() == 1 && batching != ClientOptions.Batching.ALWAYS)
                         || batching == ClientOptions.Batching.NEVER
                         || pace == Call.Pace.DOCUMENT
-                ? gathered.element().alone()
+                ? gathered.element().alone(loop.micros())
                 : null;
         List<Call> calls = new ArrayList<>();
         if (alone != null) {
@@ -107,7 +105,7 @@ final class Lane implements Connections.User {
         while (!gathered.isEmpty() && calls.size() < MAX_BATCH_OPS && body.size() < MAX_BATCH_BYTES) {
             Call call = gathered.remove();
             body.writeBytes(ascii(calls.isEmpty() ? "{\"ops\":[" : ","));
-            body.writeBytes(Json.bytes(requireNonNull(call.operation)));
+            body.writeBytes(Json.bytes(call.leavingAt(loop.micros())));
             calls.add(call);
         }
         body.writeBytes(ascii("]}"));

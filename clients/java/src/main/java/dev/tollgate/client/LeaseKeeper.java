@@ -56,7 +56,7 @@ final class LeaseKeeper {
 
     private void renew(Reservation reservation) {
         if (!reservation.mayRun()) {
-            reservation.lose(Reservation.TOO_LATE);
+            reservation.loseAsLate();
             held.remove(reservation.whileKept);
             return;
         }
@@ -84,7 +84,7 @@ final class LeaseKeeper {
         QueryRecord record = reply.record();
         if (record != null) {
             if (!reservation.mayRun()) {
-                reservation.lose(Reservation.TOO_LATE);
+                reservation.loseAsLate();
             }
             reservation.update(record, askedUs);
         }

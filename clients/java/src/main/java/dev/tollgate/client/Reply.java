@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Speed;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +25,11 @@ record Reply(int status, @Nullable Object body, String detail, double retryAfter
     }
 
     static Reply read(int status, JsonParser json, Class<?> type, double retryAfterS) {
-        boolean typed = status == 200 || (status == 409 && type == QueryRecord.class);
+        boolean typed = status == 200 || (status == 409 && (type == QueryRecord.class || type == Speed.class));
         try (json) {
             if (typed) {
-                Object body = Json.TOLERANT.readValue(json, type);
+                Class<?> sent = status == 200 ? type : QueryRecord.class;
+                Object body = Json.TOLERANT.readValue(json, sent);
                 return body == null ? none("the reply is empty") : new Reply(status, body, "", 0);
             }
             JsonNode problem = Json.TOLERANT.readValue(json, JsonNode.class);
@@ -42,10 +44,11 @@ record Reply(int status, @Nullable Object body, String detail, double retryAfter
         return body instanceof QueryRecord record ? record : null;
     }
 
-    /** Another ID's record, as from a faulty proxy, counts as no reply. The ID is empty if any will do. */
+    /** Another ID's record or speed, as from a faulty proxy, counts as no reply. The ID is empty if any will do. */
     Reply about(String id) {
         QueryRecord record = record();
-        return record == null || id.isEmpty() || record.id().equals(id) ? this : none("the reply is about another ID");
+        String named = body instanceof Speed speed ? speed.id() : record == null ? id : record.id();
+        return id.isEmpty() || id.equals(named) ? this : none("the reply is about another ID");
     }
 
     /** Throws a {@link TollgateException} unless the status is 200. */

@@ -1,5 +1,8 @@
 package dev.tollgate.client;
 
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Exchange.Op;
@@ -8,6 +11,7 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.Speed;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
@@ -18,12 +22,23 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A decided query. If it was admitted, the client renews its lease until it is ended or lost. */
+/** A decided query. If it was admitted, the client keeps its lease and its speed until it is ended or lost. */
 public final class Reservation implements AutoCloseable {
     static final String TOO_LATE = "The lease could not be renewed in time.";
     private static final String RESUMED = "Another holder has resumed the query.";
+    private static final String HOPELESS =
+            "The query gave up: it had only spare capacity, and too little to finish by its deadline.";
+
+    static final String UNCONFIRMED = "The query was preempted: its spare capacity could not be confirmed in time.";
+
+    private static final long CANCEL_AGAIN_US = 1_000_000;
 
     private final TollgateClient client;
+    /** Null unless it was admitted with a deadline, or as preemptible. */
+    private final @Nullable Throttle throttle;
+
+    /** False after a resume, when the work so far is unknown. */
+    private final boolean sawAllTheWork;
 
     /** Null if it is shared. */
     private final @Nullable String holder;
@@ -34,6 +49,9 @@ public final class Reservation implements AutoCloseable {
     private final AtomicBoolean promised = new AtomicBoolean();
 
     private volatile boolean own;
+    private volatile boolean gaveUp;
+    private volatile boolean preempted;
+    private volatile @Nullable SpeedListener onSpeed;
     private volatile QueryRecord record;
     private volatile long promisedUntilUs;
     private volatile Consumer<List<String>> onDown = down -> {};
@@ -46,10 +64,25 @@ public final class Reservation implements AutoCloseable {
     /** The client's only hold on it, so that an ended reservation does not stay in memory until its renewal is due. */
     final AtomicReference<@Nullable Reservation> whileKept = new AtomicReference<>(this);
 
-    Reservation(TollgateClient client, @Nullable String holder, QueryRecord record, long askedUs) {
+    /** {@code submittedUs} is null if another call submitted the query. */
+    Reservation(
+            TollgateClient client,
+            @Nullable String holder,
+            QueryRecord record,
+            long askedUs,
+            @Nullable Long submittedUs) {
         this.client = client;
         this.holder = holder;
         this.record = record;
+        sawAllTheWork = submittedUs != null;
+        throttle = record.decision() instanceof Decision.Admission admission
+                        && admission.placement().paced()
+                ? new Throttle(
+                        record.id(),
+                        admission.placement(),
+                        requireNonNullElse(submittedUs, askedUs),
+                        client.loop.micros())
+                : null;
         own = !isResumedByAnother(record);
         promised.set(record.held());
         extendPromise(record, askedUs);
@@ -59,7 +92,7 @@ public final class Reservation implements AutoCloseable {
     }
 
     static Reservation ofAnother(TollgateClient client, QueryRecord record) {
-        Reservation reservation = new Reservation(client, null, record, 0);
+        Reservation reservation = new Reservation(client, null, record, 0, null);
         reservation.own = false;
         reservation.promised.set(false);
         reservation.abandon();
@@ -93,9 +126,9 @@ public final class Reservation implements AutoCloseable {
         return !remaining().isZero();
     }
 
-    /** How long the work may run if no further renewal succeeds. */
+    /** How long the work may run if no further renewal succeeds, or if rigid work is granted no further speed. */
     public Duration remaining() {
-        long leftUs = kept() ? promisedUntilUs - client.loop.micros() : 0;
+        long leftUs = kept() ? Math.min(promisedUntilUs, grantedUntilUs()) - client.loop.micros() : 0;
         return Duration.of(Math.max(0, leftUs), ChronoUnit.MICROS);
     }
 
@@ -117,6 +150,30 @@ public final class Reservation implements AutoCloseable {
     }
 
     /**
+     * How fast the work may run at this moment, from its floor to 1, and the cores that it may use at each site. Its
+     * {@code validS} counts from now, and is 0 for the floor, which holds for as long as {@link #mayRun} does.
+     */
+    public Speed speed() {
+        return throttle != null ? throttle.speed(client.loop.micros()) : Throttle.floor(id(), placement());
+    }
+
+    /** Sets what is called, on the client's thread, with {@link #speed}: at once, and then whenever it changes. */
+    public void onSpeed(Consumer<Speed> listener) {
+        onSpeed = new SpeedListener(listener);
+        client.loop.execute(this::tellSpeed);
+    }
+
+    /** Whether it was {@link #lost} because it had no floor, and was held back until even full speed would be late. */
+    public boolean gaveUp() {
+        return gaveUp;
+    }
+
+    /** Whether it was {@link #lost} because it is preemptible, cannot slow, and had no spare. It may start again under a new ID. */
+    public boolean preempted() {
+        return preempted;
+    }
+
+    /**
      * Moves, grows or shrinks: reserves {@code next}, which needs a new ID, in place of this query. If that is admitted,
      * this one has ended, and is not reported as lost. If it is rejected, this one is still held.
      */
@@ -132,9 +189,20 @@ public final class Reservation implements AutoCloseable {
         return client.holders.reserve(next.withReplaces(id()), resumedAs, answer);
     }
 
+    /** For a query that may use spare it also reports {@code full_speed_s}, unless {@code actual} has that. */
     public CompletableFuture<QueryRecord> complete(@Nullable Actual actual) {
+        if (throttle == null || !sawAllTheWork || !mayRun() || (actual != null && actual.fullSpeedS() != null)) {
+            return completeUntimed(actual);
+        }
+        double doneS = throttle.doneS(client.loop.micros());
+        return completeUntimed(
+                requireNonNullElse(actual, new Actual(null, null)).withFullSpeedS(doneS));
+    }
+
+    /** For work that failed or was cut short, whose time says nothing of how long such work takes. */
+    public CompletableFuture<QueryRecord> completeUntimed(@Nullable Actual actual) {
         if (kept() && !mayRun()) {
-            lose(TOO_LATE);
+            loseAsLate();
         }
         boolean wasKept = kept();
         return end(Op.COMPLETE, actual).thenApply(latest -> {
@@ -179,6 +247,60 @@ public final class Reservation implements AutoCloseable {
 
     boolean kept() {
         return whileKept.get() != null && record.held();
+    }
+
+    /** Whether it is kept with a floor under 1. */
+    boolean isKeptInPart() {
+        return throttle != null && kept() && placement().floor() < 1;
+    }
+
+    Throttle throttle() {
+        return requireNonNull(throttle);
+    }
+
+    void tellSpeed() {
+        SpeedListener listener = onSpeed;
+        if (listener != null && kept()) {
+            listener.tell(speed());
+        }
+    }
+
+    void giveUpAsLate() {
+        gaveUp = true;
+        var unused = giveUp(HOPELESS);
+    }
+
+    void preempt(String why) {
+        if (kept()) {
+            preempted = true;
+            lose(why);
+            cancelThroughOutages();
+        }
+    }
+
+    /** Nobody waits for this call, so it can outlast the client's patience. Until it is heard, the query holds its tenant's quota. */
+    private void cancelThroughOutages() {
+        var unused = cancel().whenComplete((ended, fault) -> {
+            if (fault != null
+                    && fault.getCause() instanceof TollgateException failed
+                    && failed.status() == 0
+                    && client.loop.micros() < promisedUntilUs) {
+                client.loop.after(CANCEL_AGAIN_US, this::cancelThroughOutages);
+            }
+        });
+    }
+
+    /** The time for which it may run is up. */
+    void loseAsLate() {
+        if (grantedUntilUs() < promisedUntilUs) {
+            preempt(UNCONFIRMED);
+        } else {
+            lose(TOO_LATE);
+        }
+    }
+
+    private long grantedUntilUs() {
+        return throttle == null ? Long.MAX_VALUE : throttle.mustStopAtUs();
     }
 
     long promisedUntilUs() {

@@ -50,7 +50,7 @@ public final class TollgateClient implements AutoCloseable {
     TollgateClient(Loop loop, Transport transport, ClientOptions options) {
         this.loop = loop;
         dispatcher = new Dispatcher(loop, transport, options);
-        holders = new Holders(this, dispatcher, options.patience());
+        holders = new Holders(this, dispatcher, options);
         homes = new Homes(loop::micros, path -> request("GET", path, null, Home.class));
     }
 

@@ -69,7 +69,7 @@ final class Withdrawals {
     synchronized void failed(Query named, boolean unanswered) {
         Failed call = new Failed(named, unanswered);
         if (failed.putIfAbsent(named.id(), call) == null && unanswered) {
-            long overUs = client.loop.micros() + (long) ((named.maxWaitS() + named.leaseS()) * 1e6);
+            long overUs = client.loop.micros() + (long) ((named.longestWaitS() + named.leaseS()) * 1e6);
             client.loop.after(RETRY_US, () -> onceAnswered(call, overUs));
         }
         if (failed.size() > MAX_KEPT) {

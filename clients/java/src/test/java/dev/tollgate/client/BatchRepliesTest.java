@@ -20,7 +20,8 @@ class BatchRepliesTest {
     private static final String BODY = Json.text(RECORD);
 
     private final Map<Integer, Reply> replies = new HashMap<>();
-    private final BatchReplies reader = new BatchReplies((reply, index) -> replies.put(index, reply));
+    private final BatchReplies reader =
+            new BatchReplies(QueryRecord.class, (reply, index) -> replies.put(index, reply));
 
     @Test
     void linesMayBeCutAnywhereAndTheirFieldsComeInAnyOrder() throws IOException {

@@ -50,6 +50,45 @@ class BatchingTest extends ClientRig {
     }
 
     @Test
+    void aBusyClientBatchesAcrossTheSitesThatAnswer() {
+        first.script = (op, id) -> first.after(50, FakeNode.held(id, 30));
+        TollgateClient client = client();
+        submitAtTwelveSites(client, "early", 100);
+        first.paths.clear();
+        List<CompletableFuture<QueryRecord>> answers = submitAtTwelveSites(client, "q", 100);
+        answers.forEach(loop::await);
+        assertThat(first.paths).hasSizeLessThan(answers.size() / 5);
+    }
+
+    @Test
+    void aSiteThatStopsAnsweringLeavesTheSharedBatches() {
+        first.script = (op, id) -> first.after(50, FakeNode.held(id, 30));
+        TollgateClient client = client();
+        submitAtTwelveSites(client, "early", 100);
+        first.script = (op, id) -> id.endsWith("@s0") ? FakeNode.never() : first.after(50, FakeNode.held(id, 30));
+        submitAtTwelveSites(client, "meanwhile", 100);
+        loop.pass(30);
+        first.batchSizes.clear();
+        List<CompletableFuture<QueryRecord>> answers = submitAtTwelveSites(client, "q", 1);
+        loop.pass(60);
+        assertThat(answers.get(0)).isNotDone();
+        assertThat(answers.subList(1, 12)).allMatch(CompletableFuture::isDone);
+        assertThat(first.batchSizes).containsExactly(11);
+    }
+
+    /** One query for each site in each round, and the rounds 4 ms apart. */
+    private List<CompletableFuture<QueryRecord>> submitAtTwelveSites(TollgateClient client, String prefix, int rounds) {
+        List<CompletableFuture<QueryRecord>> answers = new ArrayList<>();
+        for (int round = 0; round < rounds; round++) {
+            for (int site = 0; site < 12; site++) {
+                answers.add(client.submit(query(prefix + round + "@s" + site)));
+            }
+            loop.pass(4);
+        }
+        return answers;
+    }
+
+    @Test
     void aStalledNodeIsNotDialledAgainAndAgain() {
         first.paused = true;
         TollgateClient client = client(options -> options.withUrls(List.of(first.url())));

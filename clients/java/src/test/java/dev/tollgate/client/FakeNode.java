@@ -48,6 +48,9 @@ final class FakeNode {
     /** The holder that each completion and cancellation named, or an empty string. */
     final List<String> endedBy = Collections.synchronizedList(new ArrayList<>());
 
+    final List<String> paths = Collections.synchronizedList(new ArrayList<>());
+    final List<JsonNode> actuals = Collections.synchronizedList(new ArrayList<>());
+
     volatile BiFunction<String, String, Future<Answer>> script = (op, id) -> held(id, 30);
     volatile Supplier<Future<Answer>> health = () -> problem(200, 0);
     volatile boolean paused;
@@ -102,6 +105,7 @@ final class FakeNode {
 
     void serve(HttpRequest request, Responder responder) {
         String[] path = request.path().replaceFirst("\\?.*", "").split("/", -1);
+        paths.add(request.path());
         if (paused) {
             loop.after(50_000, () -> serve(request, responder));
         } else if (path[1].equals("live")) {
@@ -128,6 +132,9 @@ final class FakeNode {
                 if (body.hasNonNull("actual")) {
                     reportedGb.put(path[3], body.at("/actual/gb").asDouble());
                 }
+            }
+            if (op.equals("complete") && request.body().length > 0) {
+                actuals.addAll(Json.parseReply(request.body(), JsonNode.class).findValues("actual"));
             }
             respond(responder, ask(op, path[3]));
         }

@@ -1,9 +1,15 @@
 package dev.tollgate.admission;
 
+import dev.tollgate.ledger.ArchiveException;
+import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.model.ArchivedCell;
+import dev.tollgate.model.Problem;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** All that a leader does to the world. No call blocks, and none calls back into the leader. */
 public interface Outbox {
@@ -32,9 +38,32 @@ public interface Outbox {
         reading.run();
     }
 
-    /** Whether sites and links hand out their spare capacity. Without it, a query on a floor would stand still. */
-    default boolean sharesSpare() {
-        return true;
+    /**
+     * Reads an earlier generation's archive, and so is only for use within {@link #lookUpInArchive}.
+     *
+     * @throws ArchiveException unless it can tell for sure
+     */
+    default @Nullable Decided findRestored(ArchivedCell history, String id) {
+        throw new ArchiveException("This cell has no archive.", null);
+    }
+
+    /** Whether a restore has closed this cell's archive. A cell that no other cell talks to any more learns of its fence so. */
+    default boolean isReplaced() {
+        return false;
+    }
+
+    /** Like {@link #lookUp}, but apart from it, since the archive may hang. Any thread may call it. */
+    default void lookUpInArchive(String owner, Runnable reading, Runnable refusal) {
+        reading.run();
+    }
+
+    /** How far this replica has copied the history to the archive, and read it back. Null if it has copied nothing. */
+    default @Nullable ArchiveMark uploaded() {
+        return null;
+    }
+
+    default List<Problem> archiveProblems() {
+        return List.of();
     }
 
     /** It rises each time that an operator lets the cell go on from disks that may have lost records. */
@@ -52,6 +81,11 @@ public interface Outbox {
         return LeaseMemory.UNBOUNDED;
     }
 
+    /** New queries are turned away while this holds, so that the space that is left serves those that run. */
+    default boolean isOutOfDisk() {
+        return false;
+    }
+
     /** Microseconds of real time, read on any thread. It only shares out planning time, and in virtual time it stands still. */
     default long stopwatch() {
         return 0;
@@ -63,5 +97,10 @@ public interface Outbox {
      */
     default void sideBySide(int pieces, List<IntConsumer> hands) {
         IntStream.range(0, pieces).forEach(hands.get(0));
+    }
+
+    /** Lets the hands of {@link #sideBySide} start while the leader goes on. The result finishes the work, and is run once. */
+    default Runnable beginSideBySide(int pieces, List<IntConsumer> hands) {
+        return () -> sideBySide(pieces, hands);
     }
 }

@@ -31,7 +31,8 @@ class DeadlinesTest {
                     List.of(new Link("a", "b", 100, 1, 10)),
                     List.of(
                             new TenantLimit("capped", 50.0, null, null),
-                            new TenantLimit("lax", null, null, null, null, null, null, null, null, Map.of(), 4.0),
+                            TenantLimit.named("brief").maxRunS(600.0).build(),
+                            TenantLimit.named("lax").defaultDeadline(4.0).build(),
                             new TenantLimit(
                                     "owner", null, null, null, null, null, null, null, null, Map.of("b", 60.0)))),
             LearnedPricing.policy());
@@ -57,6 +58,24 @@ class DeadlinesTest {
         history("default", 8, 1);
         cell.submitAgain(10, waitedS, job("q", 40, 100).withFinishWithinS(400.0), LONG_S);
         assertThat(placementAt(11, "q").floor()).isCloseTo(floor, within(0.01));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"110, 0, 0.2", "410, 0, 0.5", "410, 200, 0.5", "560, 0, 1"})
+    void aReplacementsFloorEndsItWithinTheRunLimitThatItInherits(double atS, double waitedS, double floor) {
+        history("brief", 8, 1);
+        cell.submit(10, job("old", 10, 100).withTenant("brief"), LONG_S);
+        cell.submitAgain(atS, waitedS, patientReplacement(), LONG_S);
+        assertThat(placementAt(atS + 1, "new").floor()).isBetween(floor, floor + 0.01);
+    }
+
+    @Test
+    void aReplacementsWaitUsesUpTheRunLimitThatItInherits() {
+        history("brief", 8, 1);
+        cell.submit(10, job("old", 1, 100).withTenant("brief"), LONG_S);
+        cell.submit(10, job("full", 99, 400), 400);
+        cell.submit(110, patientReplacement(), LONG_S);
+        assertThat(placementAt(412, "new").floor()).isBetween(0.5, 0.51);
     }
 
     @Test
@@ -90,11 +109,32 @@ class DeadlinesTest {
         history("default", 8, 1);
         history("lax", 8, 1);
         cell.submit(10, job("plain", 10, 100), LONG_S);
-        cell.submit(10, job("lax", 10, 100).withTenant("lax"), LONG_S);
+        cell.submit(10, job("lax", 10, 100).withTenant("lax").withCanSlow(true), LONG_S);
+        cell.submit(10, job("unaware", 10, 100).withTenant("lax"), LONG_S);
+        assertThat(placementAt(11, "unaware").floor()).isEqualTo(1);
         assertThat(placementAt(11, "plain").floor()).isEqualTo(1);
         assertThat(placementAt(11, "plain").deadline()).isNull();
         assertThat(placementAt(11, "lax").floor()).isCloseTo(0.25, within(0.01));
         assertThat(placementAt(11, "lax").deadline().finishWithinS()).isEqualTo(400);
+    }
+
+    @Test
+    void aQueryThatCannotSlowReservesInFullAndNeverGoesOnSpare() {
+        history("default", 8, 1);
+        cell.submit(10, job("first", 80, 100).withFinishWithinS(400.0).withCanSlow(false), 20);
+        cell.submit(11, job("waiter", 80, 100).withFinishWithinS(400.0).withCanSlow(false), LONG_S);
+        cell.submit(
+                11,
+                job("hasty", 80, 100)
+                        .withFinishWithinS(400.0)
+                        .withCanSlow(false)
+                        .withMaxWaitS(1),
+                LONG_S);
+        assertThat(placementAt(40, "first").floor()).isEqualTo(1);
+        assertThat(placementAt(40, "waiter").floor()).isEqualTo(1);
+        assertThat(placementAt(40, "waiter").deadline().finishWithinS()).isEqualTo(400);
+        assertThat(cell.results.get("waiter").atS()).isBetween(30.0, 31.0);
+        assertThat(cell.results.get("hasty").outcome()).isEqualTo(Reasons.NO_CAPACITY);
     }
 
     @Test
@@ -152,6 +192,130 @@ class DeadlinesTest {
     }
 
     @Test
+    void aNewLeaderKnowsATenantsOverrunsAndPassesThemOn() {
+        history("default", 8, 2);
+        cell.submit(7, job("first", 1, 100).withFinishWithinS(400.0), LONG_S);
+        cell.at(12.05, cell::elect);
+        cell.submit(13, job("second", 1, 100).withFinishWithinS(400.0), LONG_S);
+        cell.at(20.05, cell::elect);
+        cell.submit(21, job("third", 1, 100).withFinishWithinS(400.0), LONG_S);
+        cell.submit(21, job("stranger", 1, 100).withFinishWithinS(400.0).withTenant("new"), LONG_S);
+
+        assertThat(placementAt(22, "second").floor()).isCloseTo(0.5, within(0.01));
+        assertThat(placementAt(22, "third").floor()).isCloseTo(0.5, within(0.01));
+        assertThat(placementAt(22, "stranger").floor()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cancel, true", "cancel, false", "complete, true", "complete, false", "replace, true", "replace, false"
+    })
+    void runsThatAreCutShortOrUntimedLowerNoEstimate(String ending, boolean tenantReports) {
+        for (int run = 0; run < 8 && !tenantReports; run++) {
+            cell.submit(0, job("plain" + run, 1, 100), 200);
+        }
+        history("default", tenantReports ? 8 : 0, 2);
+        for (int run = 0; run < 70; run++) {
+            String id = "cut" + run;
+            // Only a plain completion at full speed, from a tenant that never reports, is taken for a whole run.
+            Query query = job(id, 1, 100)
+                    .withFinishWithinS(ending.equals("complete") && !tenantReports ? Double.valueOf(400) : null);
+            cell.submit(
+                    210 + run,
+                    query.withReplaces(ending.equals("replace") && run > 0 ? "cut" + (run - 1) : null),
+                    ending.equals("complete") ? 0.1 : LONG_S);
+            if (ending.equals("cancel")) {
+                cell.at(210.5 + run, () -> cell.leader.request(new Request.Cancel(id), unheard -> {}, cell.now()));
+            }
+        }
+        cell.submit(290, job("q", 1, 100).withFinishWithinS(400.0), LONG_S);
+
+        assertThat(placementAt(291, "q").floor()).isCloseTo(0.5, within(0.01));
+        assertThat(placementAt(291, "q").deadline().shortestS()).isEqualTo(100);
+    }
+
+    @Test
+    void aNewLeaderKnowsWhatRunsOnSpare() {
+        cell.submit(1, at("b", "first", 90, 10).withFinishWithinS(20.0), 10);
+        cell.at(2.05, cell::elect);
+        cell.submit(3, job("elsewhere", 1, 1).withFinishWithinS(5.0), 1);
+        cell.submit(4, at("b", "larger", 90, 100).withFinishWithinS(200.0), LONG_S);
+
+        assertThat(placementAt(20, "larger").floor()).isZero();
+        assertThat(cell.results.get("larger").atS()).isGreaterThan(11);
+    }
+
+    @Test
+    void aQueryThatFitsInItsTenantsFairPartIsAdmittedBehindALoudOne() {
+        cell.submit(0, at("b", "shared", 40, 100), LONG_S);
+        cell.submit(
+                1,
+                at("b", "loud", 90, 100)
+                        .withFinishWithinS(400.0)
+                        .withTenant("loud")
+                        .withValue(1e6),
+                LONG_S);
+        cell.submit(2, at("b", "quiet", 16, 100).withFinishWithinS(400.0), LONG_S);
+        cell.submit(3, at("b", "more", 16, 100).withFinishWithinS(400.0), LONG_S);
+
+        assertThat(placementAt(10, "quiet").floor()).isZero();
+        assertThat(cell.results).doesNotContainKey("more");
+    }
+
+    @Test
+    void aQueryOnAFloorShrinksAtNoPrice() {
+        history("default", 8, 1);
+        Query moved = Query.of("old", 100, List.of(Input.of(List.of("b"), 8, 80))).toBuilder()
+                .computeSites(List.of("a"))
+                .build();
+        cell.submit(10, moved.withFinishWithinS(400.0), LONG_S);
+        Query half = Query.of("new", 100, List.of(Input.of(List.of("b"), 4, 40))).toBuilder()
+                .computeSites(List.of("a"))
+                .build();
+        cell.submit(11, half.withFinishWithinS(400.0).withValue(0).withReplaces("old"), LONG_S);
+
+        assertThat(placementAt(12, "new").floor()).isCloseTo(0.25, within(0.01));
+    }
+
+    @Test
+    void aLowerFloorIsNoShrinkPastAQuota() {
+        history("capped", 8, 1);
+        cell.submit(10, job("old", 40, 100).withTenant("capped"), LONG_S);
+        cell.submit(
+                11,
+                job("new", 80, 100)
+                        .withTenant("capped")
+                        .withFinishWithinS(400.0)
+                        .withReplaces("old"),
+                LONG_S);
+        cell.runUntil(12);
+
+        assertThat(cell.results.get("new").outcome()).isEqualTo(Reasons.OVER_QUOTA);
+    }
+
+    @Test
+    void aQueryOnSpareIsRoutedWithinItsTenantsBandwidth() {
+        OneCell triangle = new OneCell(
+                new Topology(
+                        List.of(new Site("a", "r", 1, 100), new Site("b", "r", 1, 100), new Site("c", "r", 1, 100)),
+                        List.of(
+                                new Link("a", "b", 100, 0.5, 10),
+                                new Link("a", "c", 100, 0.01, 10),
+                                new Link("c", "b", 100, 0.01, 10)),
+                        List.of(
+                                new TenantLimit("thin", null, 1.0, null),
+                                new TenantLimit(
+                                        "owner", null, null, null, null, null, null, null, null, Map.of("b", 60.0)))),
+                LearnedPricing.policy());
+        Query query = Query.of("q", 80, List.of(Input.of(List.of("a"), 9, 90))).toBuilder()
+                .computeSites(List.of("b"))
+                .build();
+        triangle.submit(1, query.withTenant("thin").withFinishWithinS(320.0), LONG_S);
+        triangle.runUntil(400);
+
+        assertThat(triangle.results.get("q").outcome()).isEqualTo("admit");
+    }
+
+    @Test
     void spareAloneStillNeedsProofOfLife() {
         cell.at(0.9, () -> cell.deadSites.add("b"));
         cell.submit(1, at("b", "q", 90, 10).withFinishWithinS(15.0), LONG_S);
@@ -185,6 +349,10 @@ class DeadlinesTest {
     private Placement placementAt(double atS, String id) {
         cell.runUntil(atS);
         return ((Decision.Admission) cell.results.get(id).decision()).placement();
+    }
+
+    private static Query patientReplacement() {
+        return job("new", 40, 100).withTenant("brief").withFinishWithinS(5000.0).withReplaces("old");
     }
 
     private static Query job(String id, double cores, double durationS) {

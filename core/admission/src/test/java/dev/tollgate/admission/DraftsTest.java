@@ -1,8 +1,10 @@
 package dev.tollgate.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.attempts.Urgency;
 import dev.tollgate.admission.scheduling.Drafts;
 import dev.tollgate.admission.scheduling.Intake;
 import dev.tollgate.admission.state.LeaderContext;
@@ -73,6 +75,17 @@ class DraftsTest implements Outbox {
     }
 
     @Test
+    void aQueryThatIsTooLateForAFloorIsDraftedNone() {
+        Urgency late = new Urgency(-35_000_000, 40, 10, 10, 10);
+        List<Attempt> due = queue(50, 1).stream()
+                .map(one -> new Attempt(
+                        one.query.withFinishWithinS(40.0), 1, 40, late.submittedAt(), 0, false, late, false))
+                .toList();
+        assertThat(drafts.make(due, Intake.TURN)).isTrue();
+        assertThat(drafts.standing(1)).isNull();
+    }
+
+    @Test
     void aDraftFallsOnceAHundredthOfItsSiteIsBooked() {
         drafts.make(queue(50, 1), Intake.TURN);
         ams.addBooked(10_000, 0);
@@ -96,6 +109,70 @@ class DraftsTest implements Outbox {
         assertThat(drafts.standing(1).claims().size()).isPositive();
         ams.addBooked(1000, 0);
         assertThat(drafts.standing(1)).isNull();
+    }
+
+    @Test
+    void aFallenDraftIsRepricedOnlyWhileItIsWithinAHundredthOfItsValueOfAFreshPlan() {
+        List<Attempt> due = queue(203, 20);
+        learnPricesAtAHalfFullSite(due);
+        drafts.make(due, Intake.TURN);
+        double drafted = costOf(drafts.standing(202).verdict());
+        ams.addBooked(10_001, 0);
+        int kept = 0;
+        int dropped = 0;
+        while (context.pricing().plan(due.get(202).query, 1, context.states()) instanceof Verdict.Place fresh) {
+            assertThat(drafts.standing(202)).isNull();
+            if (costOf(fresh) - drafted <= 0.01) {
+                assertThat(costOf(drafts.repriced(202).verdict())).isCloseTo(costOf(fresh), within(1e-9));
+                kept++;
+            } else {
+                assertThat(drafts.repriced(202)).isNull();
+                dropped++;
+            }
+            ams.addBooked(1000, 0);
+        }
+        assertThat(drafts.repriced(202)).isNull();
+        assertThat(List.of(kept, dropped)).allMatch(count -> count > 3);
+    }
+
+    @Test
+    void draftsSeeNeitherBookingsNorLearningThatComeWhileTheyAreMade() {
+        List<Attempt> due = queue(50, 20);
+        learnPricesAtAHalfFullSite(due);
+        ams.addBooked(350_000, 0);
+        Verdict before = context.pricing().plan(due.get(1).query, 1, context.states());
+        drafts.begin(due, Intake.TURN);
+        ams.addBooked(100_000, 0);
+        due.forEach(attempt -> context.pricing().planned(attempt.query, 1, before, 20));
+        drafts.finish();
+        ams.addBooked(-100_000, 0);
+        assertThat(drafts.standing(1).verdict()).isEqualTo(before);
+        assertThat(costOf(context.pricing().plan(due.get(1).query, 1, context.states())))
+                .isGreaterThan(costOf(before));
+    }
+
+    @Test
+    void noDraftOutlivesAnAmendment() {
+        drafts.begin(queue(50, 1), Intake.TURN);
+        context.pricing().amend(context.states().estate());
+        drafts.finish();
+        assertThat(drafts.standing(1)).isNull();
+    }
+
+    private void learnPricesAtAHalfFullSite(List<Attempt> traffic) {
+        ams.addBooked(ams.capacity() / 2, 0);
+        context.states().named("fra").setReachable(false);
+        for (int second = 0; second < 20; second++) {
+            for (Attempt attempt : traffic) {
+                Verdict verdict = context.pricing().plan(attempt.query, 1, context.states());
+                context.pricing().planned(attempt.query, 1, verdict, second);
+            }
+            context.pricing().advance(context.states(), second);
+        }
+    }
+
+    private static double costOf(Verdict verdict) {
+        return ((Verdict.Place) verdict).admission().cost();
     }
 
     @Test

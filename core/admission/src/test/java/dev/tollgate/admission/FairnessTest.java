@@ -3,8 +3,8 @@ package dev.tollgate.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.attempts.Attempt;
-import dev.tollgate.admission.requests.FairShare;
 import dev.tollgate.admission.requests.MemoryBudget;
+import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;

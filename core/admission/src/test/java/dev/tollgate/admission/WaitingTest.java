@@ -9,11 +9,14 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
+import dev.tollgate.placement.Planner;
 import dev.tollgate.pricing.LearnedPricing;
+import dev.tollgate.pricing.baselines.FixedPricing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -228,6 +231,73 @@ class WaitingTest {
         cell.runUntil(200);
 
         assertThat(startOf("large")).isLessThan(135);
+    }
+
+    @Test
+    void atEqualValuesTheQueryWhoseWaitEndsFirstGoesFirst() {
+        submit(0, query("full", "x", 100, 10));
+        submit(1, query("patient", "x", 100, 10).withMaxWaitS(600));
+        submit(2, query("pressed", "x", 100, 10).withMaxWaitS(15));
+        cell.runUntil(25);
+
+        assertThat(startOf("pressed")).isLessThan(11);
+        assertThat(startOf("patient")).isLessThan(21);
+    }
+
+    /** Spare capacity is no way round a quota, so both stand in its line. */
+    @Test
+    void atEqualValuesTheNearerDeadlineGoesFirst() {
+        cell = cell(100, new TenantLimit("x", 10.0, null, null));
+        submit(0, query("full", "x", 10, 10));
+        submit(1, query("patient", "x", 10, 10).withFinishWithinS(600.0));
+        submit(2, query("pressed", "x", 10, 10).withFinishWithinS(25.0));
+        cell.runUntil(25);
+
+        assertThat(startOf("pressed")).isLessThan(11);
+        assertThat(startOf("patient")).isLessThan(21);
+    }
+
+    @Test
+    void queriesWhoseDataCannotReachASiteDoNotUseUpItsOffer() {
+        submit(0, query("fills-a", "x", 100, 1000).withValue(1e6));
+        submit(0, Query.of("fills-b", 100.3, List.of(input("b", 100))).withValue(1e6));
+        for (int n = 0; n < 20; n++) {
+            Input tooLarge = new Input("", List.of("a"), 1e6, 10, 0, false, null, null);
+            submit(
+                    1,
+                    Query.of("stuck" + n, 10, List.of(tooLarge)).withValue(1e6).withMaxWaitS(600));
+        }
+        submit(2, Query.of("local", 10, List.of(input("b", 10))).withValue(1e5).withMaxWaitS(600));
+        cell.runUntil(101);
+
+        assertThat(startOf("local")).isLessThan(100.6);
+    }
+
+    /** Each release frees over half of what the waiters lack, so all of them seem worth a plan. */
+    @ParameterizedTest
+    @ValueSource(ints = {500, 5000})
+    void manyReleasesThatHelpNobodyCostFewPlansHoweverManyWait(int waiters) {
+        AtomicInteger plans = new AtomicInteger();
+        cell = new OneCell(new Topology(List.of(new Site("a", "r", 1, 100)), List.of()), FixedPricing.free(estate -> {
+            Planner planner = FirstCopyPricing.POLICY.start(estate, 0).newPlanner();
+            return (query, value, room) -> {
+                plans.addAndGet(query.maxWaitS() > 0 ? 1 : 0);
+                return planner.plan(query, value, room);
+            };
+        }));
+        submit(0, query("long", "x", 60, 10_000));
+        submit(0, query("rest", "x", 40, 2));
+        for (int n = 0; n < waiters; n++) {
+            submit(1, query("waiter" + n, "t" + n, 50, 10).withMaxWaitS(600));
+        }
+        for (int n = 0; n < 100; n++) {
+            submit(2.2 + n / 50.0, query("brief" + n, "x", 40, 0.001));
+        }
+        cell.runUntil(4.2);
+
+        assertThat(refused("brief")).isZero();
+        int afterNaps = 3 * 100;
+        assertThat(plans.get() - waiters - afterNaps).isBetween(4, 50);
     }
 
     /** About six queries of ten cores run at a time. */

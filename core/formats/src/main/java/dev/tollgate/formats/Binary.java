@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Type;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Supplier;
@@ -58,6 +59,14 @@ public final class Binary {
     public static <T> T decode(byte[] bytes, Class<T> type) {
         try {
             return MAPPER.readValue(bytes, type);
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+
+    static Object decodeAs(byte[] bytes, Type type) {
+        try {
+            return MAPPER.readValue(bytes, MAPPER.constructType(type));
         } catch (IOException fault) {
             throw new UncheckedIOException(fault);
         }

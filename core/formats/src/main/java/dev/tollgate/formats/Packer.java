@@ -10,13 +10,54 @@ import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes values one after another, with no names or types. {@link Unpacker} reads them. */
-final class Packer {
+public final class Packer {
+    /** A decimal's lowest bits give its places, or say that its eight bytes follow. */
+    static final int PLACES_BITS = 3;
+
+    static final int NOT_DECIMAL = 7;
+
+    private static final int MOST_PLACES = 6;
+    private static final double LARGEST_DECIMAL = 1e9;
     private static final int SHORT_TEXT = 16;
 
     private byte[] bytes = new byte[256];
     private int size;
+    private TextPool.@Nullable Builder pool;
 
-    void count(long value) {
+    public int size() {
+        return size;
+    }
+
+    public void clear() {
+        size = 0;
+    }
+
+    public byte[] toBytes() {
+        return Arrays.copyOf(bytes, size);
+    }
+
+    /** Where the texts of records go from now on. With null they are written in place. */
+    public void usePool(TextPool.@Nullable Builder texts) {
+        pool = texts;
+    }
+
+    public void append(byte[] source, int from, int to) {
+        room(to - from);
+        System.arraycopy(source, from, bytes, size, to - from);
+        size += to - from;
+    }
+
+    public void append(Packer other) {
+        append(other.bytes, 0, other.size);
+    }
+
+    /** With its length. */
+    public void blob(byte[] value) {
+        count(value.length);
+        append(value, 0, value.length);
+    }
+
+    public void count(long value) {
         room(10);
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
@@ -34,13 +75,47 @@ final class Packer {
         count(Long.reverseBytes(Double.doubleToLongBits(value)));
     }
 
+    /** Exact too. People write numbers such as 1.437, which take all of a double's bytes, and two as digits. */
+    void decimal(double value) {
+        long bits = Double.doubleToLongBits(value);
+        long digits = Math.round(value * 1e6);
+        if (value >= 0 && value <= LARGEST_DECIMAL && Double.doubleToLongBits(digits / 1e6) == bits) {
+            int places = MOST_PLACES;
+            for (; places > 0 && digits % 10 == 0; places--) {
+                digits /= 10;
+            }
+            count(digits << PLACES_BITS | places);
+            return;
+        }
+        count(NOT_DECIMAL);
+        room(Long.BYTES);
+        for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+            bytes[size++] = (byte) (bits >>> shift);
+        }
+    }
+
     void text(String value) {
         if (!shortAscii(value)) {
-            byte[] utf8 = value.getBytes(StandardCharsets.UTF_8);
-            count(utf8.length);
-            room(utf8.length);
-            System.arraycopy(utf8, 0, bytes, size, utf8.length);
-            size += utf8.length;
+            blob(value.getBytes(StandardCharsets.UTF_8));
+        }
+    }
+
+    /** One more than its number in the pool, or zero and the text. */
+    void pooledText(String value) {
+        int number = TextPool.Builder.NOT_POOLED;
+        if (pool != null) {
+            number = pool.numberOf(value);
+            count(number + 1L);
+        }
+        if (number == TextPool.Builder.NOT_POOLED) {
+            text(value);
+        }
+    }
+
+    void pooledTexts(List<String> values) {
+        count(values.size());
+        for (int index = 0; index < values.size(); index++) {
+            pooledText(values.get(index));
         }
     }
 
@@ -81,7 +156,7 @@ final class Packer {
     <T> void map(Map<String, T> values, BiConsumer<Packer, T> each) {
         count(values.size());
         values.forEach((key, value) -> {
-            text(key);
+            pooledText(key);
             each.accept(this, value);
         });
     }

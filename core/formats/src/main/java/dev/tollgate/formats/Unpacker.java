@@ -12,14 +12,18 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Reads what a {@link Packer} wrote. */
-final class Unpacker {
+public final class Unpacker {
+    private static final double[] POWERS_OF_TEN = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6};
     private static final int LONGEST_SHARED_NAME = 128;
 
     /** Live leases would each hold their own copies of a few names. Threads race here, which can only cause a miss. */
     private static final @Nullable Name[] RECENT_NAMES = new Name[1 << 14];
 
+    /** The hash of the last text at each place. A text is shared only when it comes again, so IDs push no name out. */
+    private static final int[] RECENT_HASHES = new int[RECENT_NAMES.length];
+
     @SuppressWarnings("ArrayRecordComponent")
-    private record Name(byte[] utf8, String text, List<String> alone) {
+    record Name(byte[] utf8, String text, List<String> alone) {
         static Name of(byte[] utf8) {
             String text = new String(utf8, StandardCharsets.UTF_8);
             return new Name(utf8, text, List.of(text));
@@ -28,12 +32,42 @@ final class Unpacker {
 
     private final byte[] bytes;
     private int at;
+    private @Nullable TextPool pool;
 
     Unpacker(byte[] bytes) {
-        this.bytes = bytes;
+        this(bytes, 0);
     }
 
-    long count() {
+    public Unpacker(byte[] bytes, int from) {
+        this.bytes = bytes;
+        at = from;
+    }
+
+    public int position() {
+        return at;
+    }
+
+    public boolean hasMore() {
+        return at < bytes.length;
+    }
+
+    /** See {@link Packer#usePool}. */
+    public void usePool(@Nullable TextPool texts) {
+        pool = texts;
+    }
+
+    public byte[] blob() {
+        int length = size();
+        at += length;
+        return Arrays.copyOfRange(bytes, at - length, at);
+    }
+
+    public void skipBlob() {
+        int length = size();
+        at += length;
+    }
+
+    public long count() {
         long value = 0;
         for (int shift = 0; ; shift += 7) {
             byte next = bytes[at++];
@@ -57,6 +91,49 @@ final class Unpacker {
 
     double number() {
         return Double.longBitsToDouble(Long.reverseBytes(count()));
+    }
+
+    double decimal() {
+        long packed = count();
+        if (packed != Packer.NOT_DECIMAL) {
+            return (packed >>> Packer.PLACES_BITS) / POWERS_OF_TEN[(int) (packed & Packer.NOT_DECIMAL)];
+        }
+        long bits = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+            bits |= (bytes[at++] & 0xFFL) << shift;
+        }
+        return Double.longBitsToDouble(bits);
+    }
+
+    String pooledText() {
+        Name name = pooled();
+        return name == null ? text() : name.text();
+    }
+
+    List<String> pooledTexts() {
+        int size = size();
+        if (size == 1) {
+            Name name = pooled();
+            return name == null ? List.of(text()) : name.alone();
+        }
+        String[] texts = new String[size];
+        for (int index = 0; index < size; index++) {
+            texts[index] = pooledText();
+        }
+        return List.of(texts);
+    }
+
+    /** Null if the text itself follows. */
+    private @Nullable Name pooled() {
+        if (pool == null) {
+            return null;
+        }
+        long number = count();
+        return number == 0 ? null : pool.get(number - 1);
+    }
+
+    private String key() {
+        return pool == null ? name() : pooledText();
     }
 
     String text() {
@@ -95,11 +172,11 @@ final class Unpacker {
     <T> Map<String, T> map(Function<Unpacker, T> each) {
         int size = size();
         if (size <= 1) {
-            return size == 0 ? Map.of() : Map.of(name(), each.apply(this));
+            return size == 0 ? Map.of() : Map.of(key(), each.apply(this));
         }
         Map<String, T> values = new LinkedHashMap<>(size + size / 2);
         for (int index = 0; index < size; index++) {
-            values.put(name(), each.apply(this));
+            values.put(key(), each.apply(this));
         }
         return values;
     }
@@ -108,7 +185,7 @@ final class Unpacker {
         int size = size();
         Amounts.Builder amounts = new Amounts.Builder(size);
         for (int index = 0; index < size; index++) {
-            amounts.add(name(), count());
+            amounts.add(key(), count());
         }
         return amounts.build();
     }
@@ -117,7 +194,7 @@ final class Unpacker {
         return flag() ? present.apply(this) : null;
     }
 
-    private Name shared() {
+    Name shared() {
         int length = size();
         int start = at;
         int hash = 0;
@@ -125,6 +202,10 @@ final class Unpacker {
             hash = 31 * hash + bytes[at];
         }
         int slot = (hash ^ hash >>> 14) & (RECENT_NAMES.length - 1);
+        if (RECENT_HASHES[slot] != hash) {
+            RECENT_HASHES[slot] = hash;
+            return Name.of(Arrays.copyOfRange(bytes, start, at));
+        }
         Name name = RECENT_NAMES[slot];
         if (name == null || !Arrays.equals(name.utf8(), 0, name.utf8().length, bytes, start, at)) {
             name = Name.of(Arrays.copyOfRange(bytes, start, at));

@@ -14,6 +14,7 @@ class BatchSplittingTest {
     static Stream<String> entriesPastTheParsersLimits() {
         return Stream.of(
                 "{\"" + "x".repeat(60_000) + "\": 1}",
+                "{\"\\ud800x\": 1}",
                 "{\"a\": " + "9".repeat(2000) + "}",
                 "[".repeat(1100) + "\"]\\\"\"" + "]".repeat(1100),
                 "{\"a\":".repeat(1100) + "1" + "}".repeat(1100),

@@ -62,6 +62,18 @@ class PackingsTest {
         assertThat(Binary.decode(Binary.encode(query), Query.class)).isEqualTo(query);
     }
 
+    @Example
+    void whetherAQueryCanSlowIsStored() {
+        Query plain = Query.of("q", 2, List.of(Input.of(List.of("a"), 1, 3)));
+        for (Query query : List.of(
+                plain.withPreemptible(true),
+                plain.withPreemptible(true).withCanSlow(false),
+                plain.withCanSlow(true),
+                plain.withCanSlow(false).withFinishWithinS(4.0))) {
+            assertThat(Binary.decode(Binary.encode(query), Query.class)).isEqualTo(query);
+        }
+    }
+
     /** So the first release, which stops after the inputs, reads the same query without its days. */
     @Example
     void daysOnlyAddBytesAtTheEnd() {

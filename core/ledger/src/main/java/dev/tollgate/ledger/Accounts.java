@@ -28,7 +28,7 @@ final class Accounts {
     private Custody custody;
     private List<GuaranteeRaise> raises;
     private Estate estate;
-    private long[] reserved;
+    private Totals reserved;
     private long[] capacityInForce;
 
     Accounts(Snapshot snapshot, EventWriter events) {
@@ -44,7 +44,7 @@ final class Accounts {
         raises = snapshot.topology().raises();
         dateMs = snapshot.queries().dateMs();
         provenDate = snapshot.queries().provenDate();
-        reserved = new long[estate.resourceCount()];
+        reserved = new Totals(estate.resourceCount());
         snapshot.leases().forEach(lease -> reserve(lease.claims()));
     }
 
@@ -126,7 +126,7 @@ final class Accounts {
         return new LedgerView(
                 estate,
                 cell,
-                reserved.clone(),
+                reserved.copy(),
                 loans.copy(),
                 fences,
                 clockMs,
@@ -168,7 +168,7 @@ final class Accounts {
                 return resource.name() + " has no room";
             }
             if (isPastItsPeriod(resource)
-                    && reserved[index] + claims.amounts()[i]
+                    && reserved.get(index) + claims.amounts()[i]
                             > loans.terms().share(index).open()) {
                 return "the loan of " + resource.name() + " was for an earlier period";
             }
@@ -178,13 +178,13 @@ final class Accounts {
 
     void reserve(Claims claims) {
         for (int i = 0; i < claims.size(); i++) {
-            reserved[claims.resources()[i]] += claims.amounts()[i];
+            reserved.add(claims.resources()[i], claims.amounts()[i]);
         }
     }
 
     void release(Claims claims) {
         for (int i = 0; i < claims.size(); i++) {
-            reserved[claims.resources()[i]] -= claims.amounts()[i];
+            reserved.add(claims.resources()[i], -claims.amounts()[i]);
             enforceCapacityIfDrained(claims.resources()[i]);
         }
     }
@@ -259,7 +259,7 @@ final class Accounts {
         raises = GuaranteeRaise.knownUnder(estate, GuaranteeRaise.after(raises, before, estate));
         custody = custody.amended(before, estate, cell, clockMs);
         fences = fences.grownTo(estate.cellCount());
-        reserved = Arrays.copyOf(reserved, estate.resourceCount());
+        reserved = reserved.grownTo(estate.resourceCount());
         capacityInForce = Arrays.copyOf(capacityInForce, estate.resourceCount());
         loans.grow(estate);
         writeCharter();
@@ -312,7 +312,7 @@ final class Accounts {
         long holding = resource.owner() == cell
                 ? resource.capacity() - custody.withheld(index) - loans.outstanding(index)
                 : loans.outstanding(index, cell);
-        return holding - reserved[index];
+        return holding - reserved.get(index);
     }
 
     /** The owner may have taken such a loan back, all but its standing share. */

@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Amend.class, name = "amend"),
     @JsonSubTypes.Type(value = Entry.Fence.class, name = "fence"),
     @JsonSubTypes.Type(value = Entry.Seen.class, name = "seen"),
+    @JsonSubTypes.Type(value = Entry.Archived.class, name = "archived"),
     @JsonSubTypes.Type(value = Entry.WentBack.class, name = "went_back"),
     @JsonSubTypes.Type(value = Entry.StopLifted.class, name = "stop_lifted"),
     @JsonSubTypes.Type(value = Entry.DigestOldEvents.class, name = "digest_old_events"),
@@ -58,7 +59,7 @@ public sealed interface Entry {
     /**
      * An admission, with the leader's choices of where its room comes from.
      *
-     * @param guaranteed by site, the millicores that come out of the tenant's guarantees
+     * @param guaranteed by {@link TenantClaims#poolKey}, the millicores that come out of guarantees
      * @param carried what it takes over from the query that it replaces, of resources that have moved since
      * @param paidMicroUsd the part of its bill that the query which it replaces has paid
      * @param shrinks true for a {@link Shrink}, whose claims follow from those of the query that it replaces
@@ -182,6 +183,12 @@ public sealed interface Entry {
 
     /** How far other cells' logs have come, by cell. */
     record Seen(Map<Integer, Lineage.Mark> marks) implements Entry {}
+
+    /**
+     * The leader has read those segments back from the archive. From now on each replica, in its own time, forgets the IDs
+     * that were settled in them. So no later entry may try to decide one: some replicas would take it for new.
+     */
+    record Archived(ArchiveMark mark) implements Entry {}
 
     /**
      * Another cell has seen this log further along. The commit shows that the proposer was not merely deposed.

@@ -4,14 +4,17 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Resource;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The ledger's rules for loans that lapse. An owner grants terms, and writes off what is not pinned once one has run
@@ -42,6 +45,10 @@ final class Lapses {
         if (request.lapses() != (last == null ? 0 : last.lapses())) {
             return new Outcome.Refused("the borrower has not heard of the last write-off");
         }
+        if (request.impliesShares()
+                && request.version() != accounts.estate().charter().version()) {
+            return new Outcome.Refused("the borrower's shares follow from another topology");
+        }
         loans.setTerms(
                 loans.terms().granting(borrower, new Terms.Granted(request, leases.clockMs(), request.lapses(), 0)));
         return Accounts.DONE;
@@ -57,12 +64,20 @@ final class Lapses {
         loans.setTerms(loans.terms()
                 .granting(
                         borrower, new Terms.Granted(term.request(), term.atMs(), lapse, term.surelyPassedMs(clockMs))));
-        Map<Integer, Long> pinned = term.pinned(clockMs);
+        IntToLongFunction pinned = term.pinned(accounts.estate(), clockMs);
         for (int resource : accounts.estate().ownedBy(cell)) {
             long lent = loans.lent(resource, borrower);
+<<<<<<< HEAD
             if (!term.isSignedOver(resource)
                     && term.lapses(accounts.estate().resource(resource), accounts.earliestDateMs())) {
                 accounts.writeOff(resource, borrower, lent, lent - pinned.getOrDefault(resource, 0L), lapse);
+||||||| constructed merge base
+            if (term.lapses(accounts.estate().resource(resource), accounts.earliestDateMs())) {
+                accounts.writeOff(resource, borrower, lent, lent - pinned.getOrDefault(resource, 0L), lapse);
+=======
+            if (term.lapses(accounts.estate().resource(resource), accounts.earliestDateMs())) {
+                accounts.writeOff(resource, borrower, lent, lent - pinned.applyAsLong(resource), lapse);
+>>>>>>> 55539368
             }
         }
         return Accounts.DONE;
@@ -169,6 +184,33 @@ final class Lapses {
             leases.all().forEach(held -> leases.pin(held, Long.MAX_VALUE));
         }
         IntStream.range(0, after.cellCount()).forEach(this::assumeTerm);
+        listLoweredShares(before, after);
+    }
+
+    /** A borrower may rely on the shares of the version under which it asked, until it asks again. */
+    private void listLoweredShares(Estate before, Estate after) {
+        List<TermRequest.Pin> lost = new ArrayList<>();
+        for (int index : before.ownedBy(cell)) {
+            Resource was = before.resource(index);
+            Resource is = after.resource(index);
+            long less = LoanRule.of(was).standingShare(was, before)
+                    - LoanRule.of(is).standingShare(is, after);
+            if (less > 0) {
+                lost.add(new TermRequest.Pin(index, less, TermRequest.FOR_EVER));
+            }
+        }
+        loans.terms().granted().forEach((borrower, term) -> {
+            boolean getsNoMore = term.lapsed() || accounts.fenced(borrower);
+            Stream<TermRequest.Pin> needed =
+                    lost.stream().filter(pin -> !getsNoMore || loans.outstanding(pin.resource(), borrower) > 0);
+            if (term.request().impliesShares() && !lost.isEmpty()) {
+                TermRequest listing = term.request()
+                        .withPins(Stream.concat(term.request().pins().stream(), needed)
+                                .toList());
+                loans.setTerms(loans.terms()
+                        .granting(borrower, new Terms.Granted(listing, term.atMs(), term.lapses(), term.lapsedToMs())));
+            }
+        });
     }
 
     private boolean needsNoTerm(Snapshot.HeldLease lease) {

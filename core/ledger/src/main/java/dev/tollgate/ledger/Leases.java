@@ -17,6 +17,7 @@ final class Leases {
         final String id;
         final Claims claims;
         private final long lengthMs;
+        private final @Nullable Long runLimitMs;
         private long deadlineMs;
         /** Its part of the sum. */
         private long digest;
@@ -41,15 +42,26 @@ final class Leases {
         @Nullable
         Decided decided;
 
-        private Held(String id, Claims claims, long lengthMs) {
+        private Held(String id, Claims claims, long lengthMs, @Nullable Long runLimitMs) {
             this.id = id;
             this.claims = claims;
             this.lengthMs = lengthMs;
+            this.runLimitMs = runLimitMs;
         }
 
         Snapshot.HeldLease stored() {
             return new Snapshot.HeldLease(
-                    id, claims, lengthMs, deadlineMs, pinnedMs, onShare, resumption, someShares, transfer, run);
+                    id,
+                    claims,
+                    lengthMs,
+                    deadlineMs,
+                    pinnedMs,
+                    onShare,
+                    resumption,
+                    someShares,
+                    transfer,
+                    run,
+                    runLimitMs);
         }
     }
 
@@ -66,7 +78,7 @@ final class Leases {
     Leases(Snapshot snapshot) {
         clockMs = snapshot.clockMs();
         for (Snapshot.HeldLease stored : snapshot.leases()) {
-            Held held = new Held(stored.id(), stored.claims(), stored.lengthMs());
+            Held held = new Held(stored.id(), stored.claims(), stored.lengthMs(), stored.runLimitMs());
             held.pinnedMs = stored.pinnedMs();
             held.onShare = stored.onShare();
             held.resumption = stored.resumption();
@@ -113,8 +125,19 @@ final class Leases {
         return held;
     }
 
-    Held grant(String id, Claims claims, double leaseS) {
-        Held held = new Held(id, claims, (long) (leaseS * 1000));
+    /** For a lease that is granted now. A replacement keeps the old query's, or replacing would be a way to run for ever. */
+    @Nullable
+    Long runLimitMs(@Nullable Double maxRunS, @Nullable Held replaced) {
+        Long inherited = replaced == null ? null : replaced.runLimitMs;
+        if (maxRunS == null) {
+            return inherited;
+        }
+        long own = clockMs + (long) (maxRunS * 1000);
+        return inherited == null ? own : Math.min(own, inherited);
+    }
+
+    Held grant(String id, Claims claims, double leaseS, @Nullable Long runLimitMs) {
+        Held held = new Held(id, claims, (long) (leaseS * 1000), runLimitMs);
         byId.put(id, held);
         touched.add(held);
         schedule(held, fullDeadline(held));
@@ -179,7 +202,8 @@ final class Leases {
     }
 
     private long fullDeadline(Held held) {
-        return clockMs + held.lengthMs + Ledger.MAX_TICK_MS;
+        long deadlineMs = clockMs + held.lengthMs + Ledger.MAX_TICK_MS;
+        return held.runLimitMs == null ? deadlineMs : Math.min(deadlineMs, held.runLimitMs);
     }
 
     private void schedule(Held held, long deadlineMs) {

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A cell's committed totals at one moment. Nothing changes them afterwards.
  *
- * @param reserved what this cell's admissions hold, by resource
+ * @param reservations what this cell's admissions hold, by resource
  * @param clockMs lease time
  * @param dateMs that of the last batch
  * @param provenDate null until one is logged. Budgets go by {@code dateMs} until then.
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 public record LedgerView(
         Estate estate,
         int cell,
-        long[] reserved,
+        Totals reservations,
         Loans loans,
         Fences fences,
         long clockMs,
@@ -46,6 +46,15 @@ public record LedgerView(
                         < before.resource(resource).capacity();
     }
 
+    public long reserved(int resource) {
+        return reservations.get(resource);
+    }
+
+    /** A copy of them all. */
+    public long[] reserved() {
+        return reservations.toArray();
+    }
+
     /** That of the latest event. */
     public long lastSeq() {
         return tally.events();
@@ -62,7 +71,7 @@ public record LedgerView(
 
     /** Whether one of the cell's own resources has more reserved and lent than its lowered capacity. */
     public boolean draining(int resource) {
-        return reserved[resource] + loans.outstanding(resource) + custody.withheld(resource)
+        return reserved(resource) + loans.outstanding(resource) + custody.withheld(resource)
                 > estate.resource(resource).capacity();
     }
 

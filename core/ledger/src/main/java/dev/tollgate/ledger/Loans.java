@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The counters of every loan to or from one cell. All of them only grow. A row is replaced and never changed, so a copy
- * is cheap.
- */
+/** The counters of every loan to or from one cell. All of them only grow. */
 public final class Loans {
     /** A holder may be promised this much on a standing share. A longer lease may need a pin. */
     public static final long USUAL_LEASE_S = 60;
@@ -22,9 +20,16 @@ public final class Loans {
             long[][] longestLeaseS,
             @Nullable Terms terms) {}
 
-    private long[][] lent;
-    private long[][] returned;
+    private int resources;
+    private int cells;
+
+    // By resource, and then by borrower.
+    private Totals lent = new Totals(0);
+    private Totals returned = new Totals(0);
+
+    /** A row is replaced and never changed, so a copy is cheap. */
     private long[][] longestLeaseS;
+
     private Terms terms;
     private long countersDigest;
 
@@ -34,6 +39,7 @@ public final class Loans {
     }
 
     Loans(Counters counters) {
+<<<<<<< HEAD
         this(counters, 0);
         for (int resource = 0; resource < lent.length; resource++) {
             for (int borrower = 0; borrower < lent[resource].length; borrower++) {
@@ -46,11 +52,28 @@ public final class Loans {
         this.countersDigest = countersDigest;
         lent = counters.lent().clone();
         returned = counters.returned().clone();
+||||||| constructed merge base
+        lent = counters.lent().clone();
+        returned = counters.returned().clone();
+=======
+        load(counters, counters.lent().length, counters.longestLeaseS().length);
+>>>>>>> 55539368
         longestLeaseS = counters.longestLeaseS().clone();
         terms = requireNonNullElse(counters.terms(), Terms.NONE);
     }
 
+    private Loans(Loans original) {
+        resources = original.resources;
+        cells = original.cells;
+        lent = original.lent.copy();
+        returned = original.returned.copy();
+        longestLeaseS = original.longestLeaseS.clone();
+        terms = original.terms;
+    }
+
+    /** Only for reading. */
     Loans copy() {
+<<<<<<< HEAD
         return new Loans(counters(), countersDigest);
     }
 
@@ -61,13 +84,46 @@ public final class Loans {
     private long digestOf(int resource, int borrower) {
         long total = lent(resource, borrower);
         return total == 0 ? 0 : Digests.of(resource, borrower, total, returned(resource, borrower));
+||||||| constructed merge base
+        return new Loans(counters());
+=======
+        return new Loans(this);
+>>>>>>> 55539368
     }
 
     /** Makes room for the resources and cells that a later version of the estate adds. */
     void grow(Estate estate) {
-        lent = grown(lent, estate.resourceCount(), estate.cellCount());
-        returned = grown(returned, estate.resourceCount(), estate.cellCount());
+        load(counters(), estate.resourceCount(), estate.cellCount());
         longestLeaseS = grown(longestLeaseS, estate.cellCount(), estate.cellCount());
+    }
+
+    private void load(Counters counters, int resourceCount, int cellCount) {
+        resources = resourceCount;
+        cells = cellCount;
+        lent = flat(counters.lent());
+        returned = flat(counters.returned());
+    }
+
+    private Totals flat(long[][] table) {
+        Totals totals = new Totals(resources * cells);
+        for (int resource = 0; resource < table.length; resource++) {
+            for (int borrower = 0; borrower < table[resource].length; borrower++) {
+                totals.set(placeOf(resource, borrower), table[resource][borrower]);
+            }
+        }
+        return totals;
+    }
+
+    private long[][] table(Totals totals) {
+        long[][] table = new long[resources][cells];
+        for (int place = 0; place < resources * cells; place++) {
+            table[place / cells][place % cells] = totals.get(place);
+        }
+        return table;
+    }
+
+    private int placeOf(int resource, int borrower) {
+        return resource * cells + Objects.checkIndex(borrower, cells);
     }
 
     private static long[][] grown(long[][] table, int rows, int columns) {
@@ -78,11 +134,11 @@ public final class Loans {
     }
 
     public long lent(int resource, int borrower) {
-        return lent[resource][borrower];
+        return lent.get(placeOf(resource, borrower));
     }
 
     public long returned(int resource, int borrower) {
-        return returned[resource][borrower];
+        return returned.get(placeOf(resource, borrower));
     }
 
     public long outstanding(int resource, int borrower) {
@@ -92,7 +148,7 @@ public final class Loans {
     /** What is out with all borrowers together. */
     public long outstanding(int resource) {
         long total = 0;
-        for (int borrower = 0; borrower < lent[resource].length; borrower++) {
+        for (int borrower = 0; borrower < cells; borrower++) {
             total += outstanding(resource, borrower);
         }
         return total;
@@ -115,9 +171,9 @@ public final class Loans {
         } else if (term == null || term.over(clockMs)) {
             return 0;
         }
-        long standing = term.standing().getOrDefault(resource, 0L);
+        long standing = term.pinnedPast(TermRequest.FOR_EVER - 1, resource, estate);
         return standing > 0 && term.remainingMs(clockMs) == 0 && estate.has(Capability.PARTIAL_STANDING_SHARES)
-                ? Math.min(all, term.pinned(clockMs).getOrDefault(resource, 0L) - standing)
+                ? Math.min(all, term.pinnedPast(term.surelyPassedMs(clockMs), resource, estate) - standing)
                 : all;
     }
 
@@ -130,11 +186,23 @@ public final class Loans {
     }
 
     void setLent(int resource, int borrower, long total) {
+<<<<<<< HEAD
         setCounter(lent, resource, borrower, total);
+||||||| constructed merge base
+        set(lent, resource, borrower, total);
+=======
+        lent.set(placeOf(resource, borrower), total);
+>>>>>>> 55539368
     }
 
     void setReturned(int resource, int borrower, long total) {
+<<<<<<< HEAD
         setCounter(returned, resource, borrower, total);
+||||||| constructed merge base
+        set(returned, resource, borrower, total);
+=======
+        returned.set(placeOf(resource, borrower), total);
+>>>>>>> 55539368
     }
 
     void setLongestLeaseS(int owner, int borrower, long seconds) {
@@ -150,7 +218,7 @@ public final class Loans {
     }
 
     Counters counters() {
-        return new Counters(lent, returned, longestLeaseS, terms);
+        return new Counters(table(lent), table(returned), longestLeaseS, terms);
     }
 
     private void setCounter(long[][] counters, int resource, int borrower, long total) {

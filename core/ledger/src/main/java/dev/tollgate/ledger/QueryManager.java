@@ -9,6 +9,7 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
 import java.util.Arrays;
 import java.util.Map;
@@ -106,11 +107,11 @@ final class QueryManager {
                                 : old.transfer.mostCreditAt(leases.clockMs(), events.timeMs()))) {
             return UNPAID;
         }
-        Claims bill = TenantClaims.ofBill(accounts.estate(), tenant, billed);
+        Claims bill = TenantClaims.ofBill(accounts.estate(), tenantOf(query), billed);
         Claims takenOver = old == null ? Claims.NONE : replaced.roomOf(old);
         claims = shrunk != null
                 ? Shrink.keptOf(shrunk.claims(), claims, accounts.estate())
-                : asChosen(admit, claims, tenant, takenOver);
+                : asChosen(admit, claims, takenOver);
         if (claims == null) {
             return new Outcome.Refused("it keeps what was not held or is not needed, or gives nothing back");
         }
@@ -124,11 +125,15 @@ final class QueryManager {
         return leaseManager.found(grant(admit, claims, old, tenant), true);
     }
 
+    private Tenant tenantOf(Query query) {
+        return accounts.estate().tenants().of(query.tenant());
+    }
+
     /** The claims with the pools and the former owners that the leader chose. Null if it could not choose those. */
-    private @Nullable Claims asChosen(Entry.Admit admit, Claims placed, TenantLimit tenant, Claims takenOver) {
+    private @Nullable Claims asChosen(Entry.Admit admit, Claims placed, Claims takenOver) {
         Estate estate = accounts.estate();
-        Claims claims = placed.plus(
-                TenantClaims.ofPools(estate, tenant, admit.decision().placement(), admit.guaranteed()));
+        Claims claims = placed.plus(TenantClaims.ofPools(
+                estate, tenantOf(admit.query()), admit.decision().placement(), admit.guaranteed()));
         Claims carried = admit.carried();
         if (carried == null) {
             return claims;
@@ -143,7 +148,7 @@ final class QueryManager {
 
     private Leases.Held grant(Entry.Admit admit, Claims claims, Leases.@Nullable Held old, TenantLimit tenant) {
         Query query = admit.query();
-        Leases.Held held = leases.grant(query.id(), claims, query.leaseS());
+        Leases.Held held = leases.grant(query.id(), claims, query.leaseS(), leases.runLimitMs(tenant.maxRunS(), old));
         held.decided = new Decided(query, admit.decision(), null);
         long paid = requireNonNullElse(admit.paidMicroUsd(), 0L);
         if (accounts.estate().has(Capability.LEASE_DETAILS)) {

@@ -101,6 +101,7 @@ public record Snapshot(
      * @param someShares if only some do, its claims on those
      * @param transfer null if it has no bill, or was admitted below level 2
      * @param run null if it was admitted below level 2
+     * @param runLimitMs the lease time that no deadline passes, or null if its tenant had no {@code max_run_s}
      */
     public record HeldLease(
             String id,
@@ -112,7 +113,8 @@ public record Snapshot(
             @Nullable Resumption resumption,
             @Nullable Claims someShares,
             @Nullable Transfer transfer,
-            @Nullable Run run) {
+            @Nullable Run run,
+            @Nullable Long runLimitMs) {
         /** For one of its borrowed quotas. */
         public boolean restsOnShareOf(int quota) {
             return onShares().amountOf(quota) > 0;
@@ -142,7 +144,17 @@ public record Snapshot(
 
         HeldLease pinnedToItsDeadline() {
             return new HeldLease(
-                    id, claims, lengthMs, deadlineMs, deadlineMs, onShare, resumption, someShares, transfer, run);
+                    id,
+                    claims,
+                    lengthMs,
+                    deadlineMs,
+                    deadlineMs,
+                    onShare,
+                    resumption,
+                    someShares,
+                    transfer,
+                    run,
+                    runLimitMs);
         }
 
         /** Of these claims, those on borrowed quotas rest on standing shares. */
@@ -156,11 +168,17 @@ public record Snapshot(
      *
      * @param aloneAtMs the lease time by which no earlier holder is promised any of it
      * @param previous null if the holder that it took over from has no name, or has said that it has stopped
+<<<<<<< HEAD
      * @param holdersUntilMs as {@code aloneAtMs}, but without the queries that this one replaced, which {@code previous} then
      *     leaves out too. Null if it was resumed before {@link Capability#KNOWN_HOLDERS}.
      * @param superseded the digests of the latest names under which it was resumed before. Null likewise.
+||||||| constructed merge base
+=======
+     * @param ownAloneAtMs what {@code aloneAtMs} would be but for the queries that this one replaced. Null if no sooner.
+>>>>>>> 55539368
      */
     public record Resumption(
+<<<<<<< HEAD
             String holder,
             long aloneAtMs,
             @Nullable PreviousHolder previous,
@@ -189,15 +207,39 @@ public record Snapshot(
                     .toList();
         }
 
+||||||| constructed merge base
+            String holder, long aloneAtMs, @Nullable PreviousHolder previous) {
+=======
+            String holder,
+            long aloneAtMs,
+            @Nullable PreviousHolder previous,
+            @Nullable Long ownAloneAtMs) {
+        long earlierHoldersUntilMs() {
+            return ownAloneAtMs == null ? aloneAtMs : ownAloneAtMs;
+        }
+
+        /** Waits for the lease's earlier holders, and for replaced queries whose room is kept until then. */
+        Resumption waitingForReplaced(long untilMs) {
+            long ownMs = earlierHoldersUntilMs();
+            return new Resumption(holder, Math.max(ownMs, untilMs), previous, untilMs > ownMs ? ownMs : null);
+        }
+
+>>>>>>> 55539368
         /** Only the previous holder is known by name. The promises to those before it must run out. */
         Resumption afterStopOf(String name) {
             return previous != null && previous.name.equals(name)
+<<<<<<< HEAD
                     ? new Resumption(
                             holder,
                             previous.othersUntilMs,
                             null,
                             holdersUntilMs == null ? null : previous.othersUntilMs,
                             superseded)
+||||||| constructed merge base
+                    ? new Resumption(holder, previous.othersUntilMs, null)
+=======
+                    ? new Resumption(holder, previous.othersUntilMs, null, null)
+>>>>>>> 55539368
                     : this;
         }
 
@@ -210,7 +252,7 @@ public record Snapshot(
         }
     }
 
-    /** {@code othersUntilMs} is the lease time past which no promise reaches that was superseded before this holder's. */
+    /** {@code othersUntilMs} is the lease time past which no promise to a still earlier holder of the lease reaches. */
     public record PreviousHolder(String name, long othersUntilMs) {}
 
     /**
@@ -269,6 +311,9 @@ public record Snapshot(
     public static Snapshot founding(ClusterConfig config, int cell) {
         Estate estate = new Estate(config);
         Fences fences = Fences.none(estate.cellCount());
+        for (int fenced : estate.fencedByRestores()) {
+            fences = fences.adding(fenced, 0);
+        }
         Custody custody = Custody.founding(estate, cell);
         long[] capacities = IntStream.range(0, estate.resourceCount())
                 .mapToLong(index ->

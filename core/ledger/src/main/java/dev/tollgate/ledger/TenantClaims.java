@@ -4,6 +4,7 @@ import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,10 +16,10 @@ public final class TenantClaims {
     /**
      * Each core at a site with {@link Guarantees} comes out of one of its pools.
      *
-     * @param guaranteed by site, how many millicores the leader chose to draw from the tenant's own pool
+     * @param guaranteed by {@link #poolKey}, how many millicores the leader chose to draw from each guarantee
      */
     public static Claims ofPools(
-            Estate estate, TenantLimit tenant, Placement placement, @Nullable Map<String, Long> guaranteed) {
+            Estate estate, Tenant tenant, Placement placement, @Nullable Map<String, Long> guaranteed) {
         Claims claims = Claims.NONE;
         if (!estate.hasGuarantees()) {
             return claims;
@@ -26,14 +27,22 @@ public final class TenantClaims {
         for (Map.Entry<String, Long> cores : placement.reserved().millicores().entrySet()) {
             String site = cores.getKey();
             if (estate.hasGuarantees(site)) {
-                long own = guaranteed == null || !tenant.guaranteedCores().containsKey(site)
-                        ? 0
-                        : Math.max(0, Math.min(cores.getValue(), guaranteed.getOrDefault(site, 0L)));
-                claims = claims.plus(claim(estate, Guarantees.ownPool(site, tenant.name()), own))
-                        .plus(claim(estate, Guarantees.sharedPool(site), cores.getValue() - own));
+                long left = cores.getValue();
+                for (String pool : tenant.poolsAt(site)) {
+                    long chosen = guaranteed == null ? 0 : guaranteed.getOrDefault(poolKey(tenant, site, pool), 0L);
+                    long drawn = Math.max(0, Math.min(left, chosen));
+                    claims = claims.plus(claim(estate, pool, drawn));
+                    left -= drawn;
+                }
+                claims = claims.plus(claim(estate, Guarantees.sharedPool(site), left));
             }
         }
         return claims;
+    }
+
+    /** The log names a tenant's own pool by its site, and an ancestor's by the pool's name. */
+    public static String poolKey(Tenant tenant, String site, String pool) {
+        return pool.equals(Guarantees.ownPool(site, tenant.name())) ? site : pool;
     }
 
     /** The planned bill, rounded up. */
@@ -41,19 +50,18 @@ public final class TenantClaims {
         return (long) Math.ceil(placement.usd() * 1e6);
     }
 
-    /** The planned bill, on each budget that the tenant has. */
-    public static Claims ofBill(Estate estate, TenantLimit tenant, Placement placement) {
+    /** The planned bill, on each budget of each of the tenant's levels. */
+    public static Claims ofBill(Estate estate, Tenant tenant, Placement placement) {
         return ofBill(estate, tenant, microUsd(placement));
     }
 
-    public static Claims ofBill(Estate estate, TenantLimit tenant, long microUsd) {
+    public static Claims ofBill(Estate estate, Tenant tenant, long microUsd) {
         Claims claims = Claims.NONE;
-        if (tenant.maxDailyUsd() == null && tenant.maxMonthlyUsd() == null) {
-            return claims;
-        }
-        for (BillingPeriod period : BillingPeriod.values()) {
-            if (period.capOf(tenant) != null) {
-                claims = claims.plus(claim(estate, period.budgetName(tenant.name()), microUsd));
+        for (TenantLimit level : tenant.levels()) {
+            for (BillingPeriod period : BillingPeriod.values()) {
+                if (period.capOf(level) != null) {
+                    claims = claims.plus(claim(estate, period.budgetName(level.name()), microUsd));
+                }
             }
         }
         return claims;

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -76,8 +77,8 @@ public record Terms(
         }
 
         /** By resource, what must stay out once the term has run out. */
-        public Map<Integer, Long> pinned(long clockMs) {
-            return pinnedPast(surelyPassedMs(clockMs));
+        public IntToLongFunction pinned(Estate estate, long clockMs) {
+            return withImpliedShares(pinnedPast(surelyPassedMs(clockMs)), estate);
         }
 
         /** The most that the borrower can hold of a closed resource since the last write-off, or null if that says nothing of it. */
@@ -93,8 +94,30 @@ public record Terms(
         }
 
         /** By quota, what never lapses. */
-        public Map<Integer, Long> standing() {
-            return pinnedPast(TermRequest.FOR_EVER - 1);
+        public IntToLongFunction standing(Estate estate) {
+            return withImpliedShares(pinnedPast(TermRequest.FOR_EVER - 1), estate);
+        }
+
+        /** How much of one resource is pinned past that time of the borrower's clock. */
+        long pinnedPast(long passedMs, int resource, Estate estate) {
+            long pinned = impliedShare(resource, estate);
+            for (TermRequest.Pin pin : request.pins()) {
+                pinned += pin.resource() == resource && pin.untilMs() > passedMs ? pin.amount() : 0;
+            }
+            return pinned;
+        }
+
+        private IntToLongFunction withImpliedShares(Map<Integer, Long> listed, Estate estate) {
+            return resource -> listed.getOrDefault(resource, 0L) + impliedShare(resource, estate);
+        }
+
+        /** The owner lists what a later topology takes off a share, so its present one gives the rest. */
+        public long impliedShare(int index, Estate estate) {
+            if (!request.impliesShares()) {
+                return 0;
+            }
+            Resource resource = estate.resource(index);
+            return LoanRule.of(resource).standingShare(resource, estate);
         }
 
         /** Whether the loan of that resource lapses with the term. A budget's does once the term's period is over everywhere. */
@@ -115,8 +138,19 @@ public record Terms(
         }
 
         /** Whether the term and all pins have run out, which leaves only standing shares. */
+<<<<<<< HEAD
         public boolean over(long clockMs) {
             return remainingMs(clockMs) == 0 && pinned(clockMs).equals(standing());
+||||||| constructed merge base
+        boolean over(long clockMs) {
+            return remainingMs(clockMs) == 0 && pinned(clockMs).equals(standing());
+=======
+        boolean over(long clockMs) {
+            long passedMs = surelyPassedMs(clockMs);
+            return remainingMs(clockMs) == 0
+                    && request.pins().stream()
+                            .noneMatch(pin -> pin.untilMs() > passedMs && pin.untilMs() != TermRequest.FOR_EVER);
+>>>>>>> 55539368
         }
     }
 

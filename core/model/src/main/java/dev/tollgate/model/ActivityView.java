@@ -27,6 +27,9 @@ public record ActivityView(
     /** A whole day, and the slot that is under way. */
     public static final int SLOTS = 289;
 
+    /** If the topology lists more, a view of all tenants has only the busiest, and no figures by slot for them. */
+    public static final int MOST_TENANTS_IN_FULL = 1000;
+
     /** Stands for the tenants that a cell had no room to count apart. */
     public static final String OTHER_TENANTS = "(others)";
 
@@ -46,7 +49,12 @@ public record ActivityView(
             double usd,
             long[] meanMillicores,
             long[] meanKbps,
-            @Nullable TenantLimit limit) {}
+            @Nullable TenantLimit limit) {
+        public TenantUse withoutSlots() {
+            return new TenantUse(
+                    tenant, running, millicores, kbps, admitted, refused, usd, new long[0], new long[0], limit);
+        }
+    }
 
     /**
      * A {@link Problem}, and when it was.

@@ -14,16 +14,28 @@ import org.jspecify.annotations.Nullable;
  * @param topology put in force in the same version, so that its new sites can belong to the cell from the start
  * @param leasesEndInS the operator's word that no query of a fenced cell runs for longer than this. By default, the
  *     longest lease that there can be.
+ * @param restores the history of a fenced cell, whose new generation this cell is
  */
 public record Assignment(
         boolean create,
         List<String> sites,
         List<String> tenants,
         @Nullable Topology topology,
-        @Nullable Integer leasesEndInS) {
+        @Nullable Integer leasesEndInS,
+        @Nullable ArchivedCell restores) {
+
+    public Assignment(
+            boolean create,
+            List<String> sites,
+            List<String> tenants,
+            @Nullable Topology topology,
+            @Nullable Integer leasesEndInS) {
+        this(create, sites, tenants, topology, leasesEndInS, null);
+    }
+
     public Assignment {
         sites = Require.entries("sites", requireNonNullElse(sites, List.of()), 0, Topology.MAX_SITES);
-        tenants = Require.entries("tenants", requireNonNullElse(tenants, List.of()), 0, 1000);
+        tenants = Require.entries("tenants", requireNonNullElse(tenants, List.of()), 0, Topology.MAX_TENANTS);
         if (leasesEndInS != null) {
             Require.between("leases_end_in_s", leasesEndInS, 0, Query.MAX_LEASE_S);
         }

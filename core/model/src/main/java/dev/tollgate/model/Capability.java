@@ -4,6 +4,14 @@ package dev.tollgate.model;
  * A behaviour that begins at some {@link FeatureLevel}. Replicas of two releases apply one log, and old logs are applied
  * again at a start, so the ledger keeps the rule that each capability replaced. A leader needs only those above {@link
  * FeatureLevel#OLDEST}, since it decides nothing below that.
+ *
+ * <p>Give each new record, message or behaviour one, and use it only where {@code estate.has(...)} is true. A new record
+ * or message also needs a {@code JsonTypeName}. Older nodes skip a field that they do not know, so a new optional field
+ * needs no capability only if it may be lost without harm. Refuse a user's new field below its level, with {@code
+ * requireFor}. Packed records store their fields by position, so add a field only at the end.
+ *
+ * <p>testing/upgrade/check upgrades a cluster of the last release under load, and {@code StoredClustersIT} opens the
+ * folders that each release wrote.
  */
 public enum Capability {
     /** A loan has a term, and lapses when its borrower is lost. */
@@ -36,9 +44,6 @@ public enum Capability {
     /** A budget's day ends by a logged proof of the date, and bills that are made in doubt carry over. */
     PROVEN_DAYS(FeatureLevel.THREE),
 
-    /** Queries and tenants have deadlines, placements have floors, and probes tell a site what is reserved there. */
-    DEADLINES(FeatureLevel.THREE),
-
     /**
      * The cluster has an ID, and a message that names no recipient is dropped. A cell that such a message once stopped logs
      * that it serves again.
@@ -50,6 +55,7 @@ public enum Capability {
 
     /** The bills from before a budget's move end with their period, though the cells that made them are silent. */
     DATED_BUDGET_MOVES(FeatureLevel.FOUR),
+
     /** Any replacement that borrows no more than the old query has its pin, and not only one that is logged as a shrink. */
     INHERITED_PINS(FeatureLevel.FOUR),
 
@@ -64,6 +70,7 @@ public enum Capability {
 
     /** A lease records what its line of replacements has been billed in all, for the relays. */
     BILLED_LINES(FeatureLevel.FOUR),
+
     /** The ledger notes how far off its events' dates were while it could not know the date. */
     CORRECTED_DATES(FeatureLevel.FOUR),
 
@@ -77,7 +84,49 @@ public enum Capability {
      * A request under a name that does not hold the query changes nothing, and a resume waits only for promises that are
      * still open.
      */
-    KNOWN_HOLDERS(FeatureLevel.FOUR);
+    KNOWN_HOLDERS(FeatureLevel.FOUR),
+
+    /** Nodes send each other the most common requests, answers and echoes in a packed form. */
+    PACKED_MESSAGES(FeatureLevel.FIVE),
+
+    /** Gossip lists only the resources whose figures have changed, and a request for a term implies its standing shares. */
+    SPARSE_GOSSIP(FeatureLevel.FIVE),
+
+    /** An owner names its ailing sites and links in gossip, so other leaders seldom probe what they do not use. */
+    SPARSE_PROBES(FeatureLevel.FIVE),
+
+    /** A topology may list over 1,000 tenants. */
+    MANY_TENANTS(FeatureLevel.FIVE),
+
+    /** The log's entries are packed, and the history keeps those bytes in segments. */
+    PACKED_HISTORY(FeatureLevel.FIVE),
+
+    /** Sealed segments move to an archive, and replicas keep only a hash of each ID in them. */
+    ARCHIVE(FeatureLevel.FIVE),
+
+    /** Queries and tenants have deadlines, placements have floors, and probes tell a site what is reserved there. */
+    DEADLINES(FeatureLevel.FIVE),
+
+    /** Queries may be preemptible, and then hold only spare capacity. */
+    PREEMPTION(FeatureLevel.FIVE),
+
+    /** A tenant has a parent, whose limits and guarantees it shares, and a weight among its siblings. */
+    NESTED_TENANTS(FeatureLevel.FIVE),
+
+    /** A tenant has limits on how many of its queries run at once, and on how long each runs. */
+    RUN_LIMITS(FeatureLevel.FIVE),
+
+    /** Cells state their best waiters and their queries' expected ends, and keep free what a resource's owner holds. */
+    STATED_ENDS(FeatureLevel.FIVE),
+
+    /** Usage is summed by the values of labels. */
+    LABEL_USAGE(FeatureLevel.FIVE),
+
+    /** A cell may remove a voter, and add a standby in its place. */
+    STANDBYS(FeatureLevel.FIVE),
+
+    /** A new cell can be the next generation of a fenced one, and answer that cell's IDs from its archive. */
+    RESTORED_CELLS(FeatureLevel.FIVE);
 
     private final int level;
 

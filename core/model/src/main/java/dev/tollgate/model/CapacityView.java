@@ -2,6 +2,7 @@ package dev.tollgate.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,8 @@ public record CapacityView(
      * The counts are 0 for a cell that is not reachable. Decisions are counted since its founding.
      *
      * @param waiting the queries that wait for room, without those that are just being decided
+     * @param replicas those that vote
+     * @param standbys all the others, with those that have been replaced
      */
     public record CellView(
             String name,
@@ -83,14 +86,54 @@ public record CapacityView(
             long waiting,
             long admitted,
             long rejected,
-            List<ReplicaView> replicas) {
+            List<ReplicaView> replicas,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ReplicaView> standbys) {
         public CellView {
+            standbys = requireNonNullElse(standbys, List.of());
             replicas = requireNonNullElse(replicas, List.of());
         }
     }
 
-    /** A replica, as its cell's leader sees it. */
-    public record ReplicaView(String name, State state) {
+    /**
+     * A replica, as its cell's leader sees it.
+     *
+     * @param ailments what it says is wrong with it. They are text, because clients must be able to read new ones.
+     * @param standby it has no vote
+     */
+    public record ReplicaView(
+            String name,
+            State state,
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> ailments,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean standby) {
+        public static final String SLOW_DISK = "slow_disk";
+        public static final String SHORT_OF_CPU = "short_of_cpu";
+        public static final String DISK_FULL = "disk_full";
+
+        /** It is silent, and no standby could take its place. */
+        public static final String NO_STANDBY = "no_standby";
+
+        /** Swaps have left most of the voters at its site or in its region. */
+        public static final String CROWDED = "crowded";
+
+        /** It runs on the folder of a voter that a standby has replaced. */
+        public static final String REPLACED = "replaced";
+
+        public ReplicaView {
+            ailments = requireNonNullElse(ailments, List.of());
+        }
+
+        /** Whether a cell of these would lose its majority if the disks that are nearly full filled up. */
+        public static boolean areOutOfDisk(List<ReplicaView> all) {
+            List<ReplicaView> replicas =
+                    all.stream().filter(one -> !one.standby).toList();
+            List<ReplicaView> answering =
+                    replicas.stream().filter(one -> one.state != State.SILENT).toList();
+            long withRoom = answering.stream()
+                    .filter(one -> !one.ailments.contains(DISK_FULL))
+                    .count();
+            return withRoom < answering.size() && 2 * withRoom <= replicas.size();
+        }
+
         /** Only a replica that is up helps the cell through the next failure. */
         public enum State {
             @JsonProperty("up")

@@ -45,6 +45,7 @@ public final class CellLayout {
      */
     public static List<Cell> of(Topology topology, int count, @Nullable Integer replicas) {
         Require.between("cells", count, 1, topology.sites().size());
+        ClusterConfig.checkCellCount(count);
         if (replicas != null && replicas != 3 && replicas != 5) {
             throw new InvalidInputException("replicas", "is " + replicas + ". A cell has 3 or 5.");
         }

@@ -24,6 +24,9 @@ public record ClusterConfig(
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) int featureLevel,
         @Nullable Ownership ownership,
         @Nullable String clusterId) {
+    /** Every leader gossips with every other ten times a second. */
+    public static final int MAX_CELLS = 100;
+
     private static final Pattern CLUSTER_ID = Pattern.compile("[A-Za-z0-9_-]{1,64}");
 
     public ClusterConfig {
@@ -41,7 +44,8 @@ public record ClusterConfig(
     }
 
     public static ClusterConfig found(Topology topology, List<Cell> cells) {
-        topology.checkPatterns(List.of());
+        checkCellCount(cells.size());
+        topology.checkNewTenants(List.of(), FeatureLevel.LATEST);
         return likeRunning(topology, cells);
     }
 
@@ -56,6 +60,15 @@ public record ClusterConfig(
                 FeatureLevel.LATEST,
                 null,
                 null);
+    }
+
+    /** Only for a version that adds cells, since earlier releases had no limit. */
+    static void checkCellCount(int cells) {
+        if (cells > MAX_CELLS) {
+            throw new InvalidInputException(
+                    "cells",
+                    "would be " + cells + ". A cluster has at most " + MAX_CELLS + ". Give each cell more sites.");
+        }
     }
 
     /** The same version at another level, which only a cluster's founder may choose. */

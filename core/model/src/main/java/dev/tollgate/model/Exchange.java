@@ -111,6 +111,8 @@ public record Exchange(
         @JsonProperty("complete")
         COMPLETE,
         @JsonProperty("cancel")
-        CANCEL
+        CANCEL,
+        @JsonProperty("speed")
+        SPEED
     }
 }

@@ -32,6 +32,11 @@ public final class Guarantees {
         return pool.startsWith(SHARED, pool.startsWith("v") ? pool.indexOf('/') + 1 : 0);
     }
 
+    /** Of a pool that is not the shared one. */
+    public static String tenantOf(String pool) {
+        return pool.split(":", 3)[2];
+    }
+
     /** Null if the name is not a pool's. */
     static @Nullable String siteOf(String resource) {
         return resource.startsWith(SHARED) || resource.startsWith(GUARANTEED) ? resource.split(":", 3)[1] : null;

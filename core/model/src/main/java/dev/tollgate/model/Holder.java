@@ -10,9 +10,6 @@ import java.util.Map;
 public final class Holder {
     public static final String LABEL = "tollgate.holder";
 
-    /** Ends the name of a holder that keeps its work to the speed that it is told. */
-    public static final String FOLLOWS_SPEEDS = "+speed";
-
     /** What the holders of a query with no label call themselves. Nobody can resume a query under a name with a space. */
     public static final String NO_NAME = "no name";
 
@@ -20,11 +17,6 @@ public final class Holder {
 
     public static String of(Query query) {
         return query.labels().getOrDefault(LABEL, NO_NAME);
-    }
-
-    /** Whether it names a holder that would run at full speed on any floor, as those of earlier releases do. */
-    public static boolean cannotSlow(Query query) {
-        return !query.labels().getOrDefault(LABEL, FOLLOWS_SPEEDS).endsWith(FOLLOWS_SPEEDS);
     }
 
     public static boolean isNamed(Query query) {

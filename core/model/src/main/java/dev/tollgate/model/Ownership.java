@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param moves oldest first. The list only grows.
  * @param loweredIn by resource index, the last version that lowered its capacity, from {@link FeatureLevel#TWO} on
  * @param raises the {@link GuaranteeRaise}s, from that level on, for cells that are new or have missed a version
+ * @param restores oldest first. The list only grows.
  */
 public record Ownership(
         int foundingCells,
@@ -25,7 +26,8 @@ public record Ownership(
         Map<String, Integer> homes,
         List<Move> moves,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> loweredIn,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Raise> raises) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Raise> raises,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Restore> restores) {
     /**
      * A resource never changes its owner. To move, it is listed again under a new index, and the old one is closed and
      * drains. The heir withholds whatever may still be in use under the old index.
@@ -55,7 +57,16 @@ public record Ownership(
     /** By index, since a pool's name can be long. */
     public record Raise(int pool, long millicores) {}
 
+    /**
+     * A lost cell's new generation is a new cell, with an empty log. It answers the lost cell's IDs from the archive.
+     *
+     * @param leasesEndInS the operator's word on how long the lost cell's queries may still run
+     * @param fenced the cells that were fenced by then. The heir is founded knowing this, since no cell may be left to tell it.
+     */
+    public record Restore(ArchivedCell history, int heir, long leasesEndInS, List<Integer> fenced) {}
+
     public Ownership {
+        restores = List.copyOf(requireNonNullElse(restores, List.of()));
         quotaOwners = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(quotaOwners, Map.of())));
         homes = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(homes, Map.of())));
         moves = List.copyOf(requireNonNullElse(moves, List.of()));
@@ -64,7 +75,7 @@ public record Ownership(
     }
 
     static Ownership founding(int cells) {
-        return new Ownership(cells, Map.of(), Map.of(), List.of(), Map.of(), List.of());
+        return new Ownership(cells, Map.of(), Map.of(), List.of(), Map.of(), List.of(), List.of());
     }
 
     int quotaOwner(String name, int index) {

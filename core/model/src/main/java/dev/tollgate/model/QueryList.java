@@ -32,6 +32,9 @@ public record QueryList(List<Row> queries, @Nullable String next, List<String> m
      * @param sites where it works or, if it has no placement, where its data is
      * @param reason of its refusal or, while it waits, of the refusal that it would get now
      * @param blockedBy the resources that stood in its way
+     * @param finishWithinS its deadline, if it has one. A tenant's default is known only once it is admitted.
+     * @param floor null unless it was admitted with a deadline, or as preemptible
+     * @param unattended true if it waits, and its caller has stopped asking. It then has no reason.
      */
     public record Row(
             String id,
@@ -41,7 +44,14 @@ public record QueryList(List<Row> queries, @Nullable String next, List<String> m
             List<String> sites,
             @Nullable Double usd,
             @Nullable String reason,
-            List<String> blockedBy) {
+            List<String> blockedBy,
+            @Nullable Double finishWithinS,
+            @Nullable Double floor,
+            @Nullable Boolean unattended) {
+        public Row asUnattended() {
+            return new Row(id, tenant, time, cores, sites, usd, reason, blockedBy, finishWithinS, floor, true);
+        }
+
         public static Row of(Query query, @Nullable Decision decision, @Nullable Instant time) {
             if (decision instanceof Decision.Admission admission) {
                 Placement placement = admission.placement();
@@ -49,8 +59,19 @@ public record QueryList(List<Row> queries, @Nullable String next, List<String> m
                         .map(Placement.Part::site)
                         .distinct()
                         .toList();
+                Placement.Deadline deadline = placement.deadline();
                 return new Row(
-                        query.id(), query.tenant(), time, query.cores(), sites, placement.usd(), null, List.of());
+                        query.id(),
+                        query.tenant(),
+                        time,
+                        query.cores(),
+                        sites,
+                        placement.usd(),
+                        null,
+                        List.of(),
+                        deadline == null ? null : deadline.finishWithinS(),
+                        placement.paced() ? placement.floor() : null,
+                        null);
             }
             List<String> sites = query.inputs().stream()
                     .flatMap(input -> input.sites().stream())
@@ -67,8 +88,22 @@ public record QueryList(List<Row> queries, @Nullable String next, List<String> m
                             rejection.reason(),
                             rejection.blockedBy().stream()
                                     .map(Decision.Blocker::resource)
-                                    .toList())
-                    : new Row(query.id(), query.tenant(), time, query.cores(), sites, null, null, List.of());
+                                    .toList(),
+                            query.finishWithinS(),
+                            null,
+                            null)
+                    : new Row(
+                            query.id(),
+                            query.tenant(),
+                            time,
+                            query.cores(),
+                            sites,
+                            null,
+                            null,
+                            List.of(),
+                            query.finishWithinS(),
+                            null,
+                            null);
         }
     }
 }

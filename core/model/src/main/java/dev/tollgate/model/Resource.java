@@ -1,7 +1,7 @@
 package dev.tollgate.model;
 
 /**
- * Something that can be reserved, in whole millicores or kbit/s.
+ * Something that can be reserved, in whole millicores, kbit/s, queries or millionths of a dollar.
  *
  * @param from the index of the site where a link starts, the site itself for compute or a pool, or else -1
  * @param to likewise, where a link ends
@@ -37,10 +37,10 @@ public record Resource(
     }
 
     public static String coreQuotaName(String tenant) {
-        return "cores:" + tenant;
+        return Quota.CORES.resourceName(tenant);
     }
 
     public static String bandwidthQuotaName(String tenant) {
-        return "bandwidth:" + tenant;
+        return Quota.BANDWIDTH.resourceName(tenant);
     }
 }

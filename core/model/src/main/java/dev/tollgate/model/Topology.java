@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -22,15 +23,23 @@ public record Topology(
         List<TenantLimit> tenants,
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double admissionUsd) {
     public static final int MAX_SITES = 1000;
+    public static final int MAX_TENANTS = 20_000;
+
+    /** Release 0.5.0 cannot read a topology with more. */
+    private static final int MAX_TENANTS_OF_OLD_NODES = 1000;
+
+    /** The marks of a glob, a regular expression, SQL's LIKE and Trino's templates. */
+    private static final Pattern WILDCARD = Pattern.compile("[*?]|\\.\\+|\\[.+]|\\$\\{|^\\^|%$");
 
     public Topology {
         sites = Require.entries("sites", sites, 1, MAX_SITES);
         links = Require.entries("links", requireNonNullElse(links, List.of()), 0, 20_000);
-        tenants = Require.entries("tenants", requireNonNullElse(tenants, List.of()), 0, 1000);
+        tenants = Require.entries("tenants", requireNonNullElse(tenants, List.of()), 0, MAX_TENANTS);
         Require.distinctNames("sites", sites, Site::name);
         Require.distinctNames("tenants", tenants, TenantLimit::name);
         checkLinks(sites, links);
         Guarantees.check(sites, tenants);
+        TenantTree.check(tenants);
         admissionUsd = admissionUsd == null ? null : Require.between("admission_usd", admissionUsd, 1e-6, 1e9);
     }
 
@@ -46,23 +55,44 @@ public record Topology(
         return new Topology(sites, links, tenants, usd);
     }
 
+    /**
+     * Earlier releases stored topologies that fail these checks, so only a new one is checked. It may keep the names that
+     * are in force, since otherwise one of them would block every change, such as draining a site.
+     */
+    void checkNewTenants(List<TenantLimit> inForce, int featureLevel) {
+        if (tenants.size() > MAX_TENANTS_OF_OLD_NODES && !Capability.MANY_TENANTS.isIn(featureLevel)) {
+            throw new InvalidInputException(
+                    "tenants",
+                    "has " + tenants.size() + " entries. Give at most " + MAX_TENANTS_OF_OLD_NODES
+                            + " until every replica and agent runs this release.");
+        }
+        Set<String> known = inForce.stream().map(TenantLimit::name).collect(Collectors.toSet());
+        for (int i = 0; i < tenants.size(); i++) {
+            try {
+                if (!known.contains(tenants.get(i).name())) {
+                    checkNoPattern(tenants.get(i).name());
+                }
+                tenants.get(i).checkLevel(featureLevel);
+            } catch (InvalidInputException fault) {
+                throw fault.within("tenants[" + i + "]");
+            }
+        }
+    }
+
+    private static void checkNoPattern(String name) {
+        if (!name.equals(TenantLimit.OTHERS) && WILDCARD.matcher(name).find()) {
+            throw new InvalidInputException(
+                    "name",
+                    "is '" + name
+                            + "', which looks like a pattern, but names are matched exactly. List each tenant, and give"
+                            + " them one parent that has the limit, or use * alone for all that are not listed.");
+        }
+    }
+
     /** Earlier releases stored such topologies, so only a new one is checked. */
     void checkBlankTenants() {
         if (tenants.stream().filter(tenant -> tenant.name().isEmpty()).count() > 1) {
             throw new InvalidInputException("tenants", "has two with an empty name. Give each a name of its own.");
-        }
-    }
-
-    /** A limit for such a name would bind none of the tenants that it seems to cover. Those in force may stay. */
-    void checkPatterns(List<TenantLimit> inForce) {
-        Set<String> allowed = inForce.stream().map(TenantLimit::name).collect(Collectors.toSet());
-        for (int i = 0; i < tenants.size(); i++) {
-            String name = tenants.get(i).name();
-            if (name.contains("*") && name.length() > 1 && !allowed.contains(name)) {
-                throw new InvalidInputException(
-                        "tenants[" + i + "].name",
-                        "looks like a pattern, and would match only itself. List each tenant, or use * alone for all that are not listed.");
-            }
         }
     }
 

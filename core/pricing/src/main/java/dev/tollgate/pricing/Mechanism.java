@@ -17,5 +17,7 @@ public enum Mechanism {
     /** Real running times are learned. */
     RUN_TIMES,
     /** The other cells' latest admissions are guessed. */
-    DAMPING
+    DAMPING,
+    /** Floors leave room for the bursts of queries that are worth far more for each core-second. */
+    PROTECTION
 }

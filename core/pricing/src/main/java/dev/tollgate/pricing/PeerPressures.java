@@ -1,13 +1,14 @@
 package dev.tollgate.pricing;
 
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * What the other cells have said of their pressure, and how late their news comes. Gossip is a {@link PressureReport},
- * followed by the sender's time and an echo of the receiver's, so that no two clocks are compared.
+ * What the other cells have said of their pressure, and how late their news comes. Gossip is a {@link PressureReport}
+ * and its {@link Section}s, followed by the sender's time and an echo of the receiver's, so that no two clocks are compared.
  */
 final class PeerPressures {
     private static final double[] NOTHING = {};
@@ -17,6 +18,7 @@ final class PeerPressures {
 
     private static final class Peer {
         PressureReport report = PressureReport.EMPTY;
+        double[] protection = NOTHING;
         double sentAtS = Double.NaN;
         double heardAtS;
         double delayS;
@@ -28,10 +30,12 @@ final class PeerPressures {
 
     void hear(int cell, double[] news, int resourceCount, double nowS) {
         int end = news.length - TIMES;
-        PressureReport report = end < 0 ? null : PressureReport.read(Arrays.copyOf(news, end), resourceCount);
+        double[] figures = Arrays.copyOf(news, Math.max(0, end));
+        PressureReport report = PressureReport.read(Section.head(figures), resourceCount);
         if (report != null) {
             Peer peer = peer(cell);
             peer.report = report;
+            peer.protection = Section.PROTECTION.in(figures);
             peer.sentAtS = news[end];
             peer.heardAtS = nowS;
             double delayS = (nowS - news[end + 1]) / 2;
@@ -67,6 +71,14 @@ final class PeerPressures {
                     usualValue.multipleOfPeer(peer.report.usualValue()),
                     Math.max(0, nowS - peer.heardAtS));
         }
+    }
+
+    /** The {@link Protection} that each cell wants, if it has been heard since then. */
+    List<double[]> protections(double sinceS) {
+        return peers.values().stream()
+                .filter(peer -> peer.protection.length > 0 && peer.heardAtS >= sinceS)
+                .map(peer -> peer.protection)
+                .toList();
     }
 
     /** How long news takes to come from the other cells, on average. */

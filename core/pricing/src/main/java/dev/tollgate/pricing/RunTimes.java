@@ -13,6 +13,8 @@ final class RunTimes {
     private static final int MOST_KINDS = 20_000;
     /** Past this many running queries, the rest are not timed. */
     private static final int MOST_TIMED = 20_000;
+    /** Of the queries that start in a second, this many are all timed, of as many more every second one, and so on. */
+    private static final int ALL_TIMED_IN_A_SECOND = 2000;
     /** Planned times within about a sixth of each other are of one class. Cores tell apart those that all plan alike. */
     private static final double CLASSES_PER_E = 6;
     /** More than any query's cores come to. */
@@ -72,6 +74,7 @@ final class RunTimes {
         final double startS;
         double overdueAfterS;
         double reportedS = Double.NaN;
+        boolean cutShort;
 
         Run(Query query, int kind, double floor, double startS, double overdueAfterS) {
             this.query = query;
@@ -110,6 +113,9 @@ final class RunTimes {
     /** No running query is overdue before this. */
     private double overdueAtS = Double.POSITIVE_INFINITY;
 
+    private long second;
+    private int startedInSecond;
+
     RunTimes(Tuning tuning, Overruns overruns) {
         this.overruns = overruns;
         this.tuning = tuning;
@@ -121,11 +127,31 @@ final class RunTimes {
     }
 
     void started(Query query, double floor, double nowS) {
-        if (running.size() < MOST_TIMED) {
+        if (query.replaces() != null) {
+            cutShort(query.replaces());
+        }
+        if (isSampled(nowS) && running.size() < MOST_TIMED) {
             int kind = kindOf(query);
             Run run = new Run(query, kind, floor, nowS, tuning.overdueMultiple() * expectedS(query, kind));
             running.put(query.id(), run);
             overdueAtS = Math.min(overdueAtS, run.overdueAtS());
+        }
+    }
+
+    /** Timing every query would take a tenth of a busy leader's thread, and teach no more than a sample does. */
+    private boolean isSampled(double nowS) {
+        if (second != (long) nowS) {
+            second = (long) nowS;
+            startedInSecond = 0;
+        }
+        int earlier = startedInSecond++;
+        return earlier % (1 + earlier / ALL_TIMED_IN_A_SECOND) == 0;
+    }
+
+    void cutShort(String id) {
+        Run run = running.get(id);
+        if (run != null) {
+            run.cutShort = true;
         }
     }
 
@@ -141,7 +167,17 @@ final class RunTimes {
         Run run = running.remove(query.id());
         if (run != null && (run.floor > 0 || !Double.isNaN(run.reportedS))) {
             learn(run, nowS);
-            overruns.add(query.tenant(), run.neededS(nowS) / query.durationS());
+            if (!run.cutShort) {
+                learnOverrun(run, run.neededS(nowS) / query.durationS());
+            }
+        }
+    }
+
+    private void learnOverrun(Run run, double ratio) {
+        if (Double.isNaN(run.reportedS)) {
+            overruns.addUnreported(run.query.tenant(), ratio, run.floor == 1);
+        } else {
+            overruns.add(run.query.tenant(), ratio);
         }
     }
 

@@ -7,8 +7,12 @@ public final class Progress {
     /** A query that has lost no more than this, to its decision and to slow speeds, has had all that it could get. */
     private static final double FULL_SPEED_LOSS_S = 1;
 
+    /** A rigid query is admitted only if there seems to be spare for it. If none comes for this long, another got there first. */
+    private static final double LONGEST_START_S = 30;
+
     private final Placement placement;
     private final double arrivedAtS;
+    private final double admittedAtS;
     private double speed;
     private double sinceS;
     private double doneS;
@@ -17,6 +21,7 @@ public final class Progress {
     public Progress(Placement placement, double arrivedAtS, double admittedAtS) {
         this.placement = placement;
         this.arrivedAtS = arrivedAtS;
+        this.admittedAtS = admittedAtS;
         speed = placement.floor();
         sinceS = admittedAtS;
     }
@@ -39,6 +44,11 @@ public final class Progress {
     /** When it will have done that much at its present speed. It is infinite during a pause. */
     public double reachesAtS(double workS) {
         return workS <= doneS ? sinceS : sinceS + (workS - doneS) / speed;
+    }
+
+    /** Whether a rigid query has waited too long for its first speed of 1. It should then give up. */
+    public boolean hasFailedToStart(double nowS) {
+        return placement.rigid() && speed == 0 && doneS == 0 && nowS - admittedAtS > LONGEST_START_S;
     }
 
     /** Whether a query on spare alone has been held back so much that even full speed would be late. It should then give up. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.TenantTree;
 import dev.tollgate.model.Topology;
 import java.util.HashMap;
 import java.util.List;
@@ -21,9 +22,11 @@ record Capacities(Map<String, Long> byName, Map<String, Double> longestLeasesS) 
             byName.put(link.b() + ">" + link.a(), link.kbps());
         });
         Map<String, Double> longestLeasesS = new HashMap<>();
+        TenantTree tree = new TenantTree(topology);
         topology.tenants()
-                .forEach(tenant ->
-                        longestLeasesS.put(tenant.name(), requireNonNullElse(tenant.maxLeaseS(), Query.MAX_LEASE_S)));
+                .forEach(tenant -> longestLeasesS.put(
+                        tenant.name(),
+                        requireNonNullElse(tree.of(tenant.name()).rules().maxLeaseS(), Query.MAX_LEASE_S)));
         return new Capacities(byName, longestLeasesS);
     }
 

@@ -51,6 +51,15 @@ final class ClientLeases implements RouterLeases {
         }
 
         @Override
+        public CompletableFuture<String> preemption() {
+            return reservation
+                    .lost()
+                    .thenCompose(why -> reservation.preempted()
+                            ? CompletableFuture.completedFuture(why)
+                            : new CompletableFuture<>());
+        }
+
+        @Override
         public Decision decision() {
             return reservation.record().decision();
         }

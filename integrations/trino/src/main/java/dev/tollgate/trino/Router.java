@@ -9,6 +9,7 @@ import dev.tollgate.model.Actual;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.sizing.Sizes;
 import java.time.Duration;
@@ -21,6 +22,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -91,7 +93,12 @@ final class Router {
             String transaction,
             SessionProperties session,
             Map<String, String> headers,
+<<<<<<< HEAD
             Deadlines.Budget patience,
+||||||| constructed merge base
+=======
+            boolean preemptible,
+>>>>>>> 55539368
             CompletableFuture<?> hungUp) {
         /** The same for the same statement from the same sender. */
         String ticket() {
@@ -228,6 +235,7 @@ final class Router {
                 names.allowedAmong(statement.isOfTransaction(transaction) ? forTransactions(sites) : sites, rules);
         StartGate.Sender sender =
                 new StartGate.Sender(request.path("remoteAddr").asText(), statement.user());
+<<<<<<< HEAD
         SessionProperties session = new SessionProperties(requireNonNullElse(headers.get(SESSION), ""));
         Map<String, String> sent = headersFor(statement.user(), headers);
         if (statement.type().matches("(Set|Reset)Session") && session.get(RunLimit.PROPERTY) != null) {
@@ -266,6 +274,27 @@ final class Router {
         headers.put(SESSION, NOT_SIGNED_IN + (post.ofTransaction() ? ".in.transaction=true" : "=true"));
         headers.put(TRACE_TOKEN, NOT_SIGNED_IN);
         return Route.to(site, headers);
+||||||| constructed merge base
+        Post post =
+                new Post(statement, names, rules, sender, transaction, headersFor(statement.user(), headers), hungUp);
+        return fitness().enforcingAmong(allowed).thenCompose(able -> inheritOrEnter(post, able));
+=======
+        Post post = new Post(
+                statement,
+                names,
+                rules,
+                sender,
+                transaction,
+                headersFor(statement.user(), headers),
+                isTaggedPreemptible(headers.apply("X-Trino-Client-Tags")),
+                hungUp);
+        return fitness().enforcingAmong(allowed).thenCompose(able -> inheritOrEnter(post, able));
+>>>>>>> 55539368
+    }
+
+    private static boolean isTaggedPreemptible(@Nullable String tags) {
+        return tags != null
+                && Stream.of(tags.split(",", -1)).map(String::strip).anyMatch("tollgate-preemptible"::equals);
     }
 
     private CompletableFuture<Route> inheritOrEnter(Post post, List<String> able) {
@@ -351,16 +380,21 @@ final class Router {
         double leaseS = leaseS(post.statement.user(), capacities);
         String id = ids.fresh(leaseS);
         StatementDemand demand = new StatementDemand(config, post.residency.catalog(), learner);
+<<<<<<< HEAD
         Function<List<String>, Query> at =
                 sites -> demand.query(id, post.statement, post.names, sites).withLeaseS(leaseS);
         RunLimit limit = new RunLimit(LeaseIds.leaseOf(id), config.startTimeout());
+||||||| constructed merge base
+        Function<List<String>, Query> at =
+                sites -> demand.query(id, post.statement, post.names, sites).withLeaseS(leaseS);
+=======
+        Function<List<String>, Query> at = sites -> demand.query(id, post.statement, post.names, sites)
+                .withLeaseS(leaseS)
+                .withPreemptible(post.preemptible);
+>>>>>>> 55539368
         Duration maxWait = Duration.ofMillis((long) (config.maxWaitS() * 1000));
-        return gate.enter(
-                        capacities.share(at.apply(able).cores(), able),
-                        post.sender,
-                        post.ticket(),
-                        post.transaction,
-                        maxWait)
+        double cores = at.apply(able).cores();
+        return gate.enter(capacities.share(cores, able), post.sender, post.ticket(), post.transaction, maxWait)
                 .thenCompose(pass -> CompletableFuture.completedFuture(able)
                         .thenCompose(sites ->
                                 fitness().among(sites, post.statement, post.names, post.analyst, post.session, limit))
@@ -368,7 +402,7 @@ final class Router {
                                 fit -> denials.likelyAmong(fit, id, post.statement.user(), post.names, post.residency))
                         .thenCompose(fit -> admit(withMarks(at.apply(fit), fit), post, pass))
                         .thenCompose(this::cancelUnlessEnforced)
-                        .thenApply(lease -> follow(lease, post, capacities, pass))
+                        .thenApply(lease -> follow(lease, post, cores, capacities, pass))
                         .whenComplete((route, fault) -> {
                             if (fault != null || !route.errors().isEmpty()) {
                                 pass.leave();
@@ -444,7 +478,7 @@ final class Router {
                         .orElse(able.get(0));
     }
 
-    private Route follow(RouterLeases.Held lease, Post post, Capacities capacities, StartGate.Pass pass) {
+    private Route follow(RouterLeases.Held lease, Post post, double cores, Capacities capacities, StartGate.Pass pass) {
         Decision decision = lease.decision();
         if (decision instanceof Decision.Rejection no) {
             List<String> absent = watches.keySet().stream()
@@ -463,9 +497,10 @@ final class Router {
             return Route.refused("Its lease " + decision.id() + " ended before it could start. Try again.");
         }
         String site = requireNonNull(SiteWatch.siteOf(decision));
+        Placement placement = ((Decision.Admission) decision).placement();
         pass.admitted(
                 site,
-                capacities.share(((Decision.Admission) decision).placement().reserved()));
+                placement.rigid() ? capacities.share(cores, List.of(site)) : capacities.share(placement.reserved()));
         watch(site).expect(lease, pass, post.statement);
         return send(post, site, decision.id());
     }

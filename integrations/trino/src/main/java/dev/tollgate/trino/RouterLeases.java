@@ -25,6 +25,9 @@ interface RouterLeases {
         void check();
 
         void abandon();
+
+        /** Completes, with the reason, if the query is preemptible and has lost its spare. Its lease is then being cancelled. */
+        CompletableFuture<String> preemption();
     }
 
     /** They may be a minute old. */

@@ -47,6 +47,9 @@ final class Run {
     @Nullable
     String doom;
 
+    /** Whether it has lost its spare, so that its lease must end as cancelled. */
+    boolean preempted;
+
     /** Whether it was missing from the last list, and since when. */
     boolean over;
 

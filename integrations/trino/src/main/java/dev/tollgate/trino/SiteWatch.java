@@ -111,6 +111,20 @@ final class SiteWatch {
         run.digest = statement.digest();
         run.sqlDigest = Statement.digestOf(statement.sql());
         runs.put(run.id, run);
+        killOnPreemption(run, lease);
+    }
+
+    /** The next sweep could be too late. */
+    private void killOnPreemption(Run run, RouterLeases.Held lease) {
+        var unused = lease.preemption().thenAccept(why -> preempted(run, why));
+    }
+
+    private synchronized void preempted(Run run, String why) {
+        run.preempted = true;
+        run.doom = "Tollgate's lease " + run.id + " was cancelled. " + why + " Run it again.";
+        if (run.equals(runs.get(run.id))) {
+            killIfDoomed(run);
+        }
     }
 
     /**
@@ -149,7 +163,7 @@ final class SiteWatch {
         }
     }
 
-    /** Takes a query's completion event, which may be another cluster's. Returns false if the lease is another query's. */
+    /** Takes a query's completion event, which may be another cluster's. False if the lease is another query's, or must not be completed. */
     synchronized boolean ended(String id, String queryId) {
         Run run = runs.get(id);
         if (run != null && run.queryId != null && !run.queryId.equals(queryId)) {
@@ -157,6 +171,10 @@ final class SiteWatch {
         }
         if (run != null && run.pass != null) {
             run.pass.started();
+        }
+        if (run != null && run.preempted) {
+            release(id);
+            return false;
         }
         forget(id);
         return true;
@@ -280,7 +298,7 @@ final class SiteWatch {
                 seen(query, askedNanos);
             } else if (query.ended() && !everListed) {
                 // The first list also shows what ended while no router was there to hear of it.
-                complete(query.traceToken());
+                release(query.traceToken());
             }
         }
         if (endedToo) {
@@ -343,6 +361,7 @@ final class SiteWatch {
         run.resuming = false;
         if (lease != null && wanted && site.equals(siteOf(lease.decision()))) {
             run.lease = lease;
+            killOnPreemption(run, lease);
         } else if (lease != null) {
             lease.abandon();
             doom(run);
@@ -375,12 +394,20 @@ final class SiteWatch {
         Duration left = run.lease != null
                 ? run.lease.remaining()
                 : Duration.ofNanos(run.surelyHeldUntilNanos - nanos.getAsLong());
-        if ((run.lease != null || run.resumeFailed) && left.compareTo(KILL_MARGIN) < 0) {
+        if ((run.lease != null || run.resumeFailed)
+                && (isRigid(run) ? left.isZero() : left.compareTo(KILL_MARGIN) < 0)) {
             doom(run);
         }
         if (run.doom != null && !run.endListed && run.queryId != null) {
             kill(run.queryId, run.doom);
         }
+    }
+
+    /** It is never granted as long as the margin. */
+    private static boolean isRigid(Run run) {
+        return run.lease != null
+                && run.lease.decision() instanceof Decision.Admission admission
+                && admission.placement().rigid();
     }
 
     private static void doom(Run run) {
@@ -404,11 +431,11 @@ final class SiteWatch {
             releaseIf(run, askedNanos, () -> coordinator.hasEnded(requireNonNull(run.queryId)), () -> complete(run.id));
         } else if (endedToo && isPast(run.overNanos, EVENT_WAIT, askedNanos)) {
             if (run.endListed) {
-                complete(run.id);
+                release(run.id);
             } else {
                 unlessHidden(run, askedNanos, () -> {
                     if (run.over) {
-                        complete(run.id);
+                        release(run.id);
                     }
                 });
             }
@@ -468,9 +495,14 @@ final class SiteWatch {
         leases.cancel(run.id);
     }
 
-    private void complete(String id) {
+    private void release(String id) {
+        Run run = runs.get(id);
         forget(id);
-        leases.complete(id, null);
+        if (run != null && run.preempted) {
+            leases.cancel(id);
+        } else {
+            leases.complete(id, null);
+        }
     }
 
     private static boolean isPast(long sinceNanos, Duration time, long nowNanos) {

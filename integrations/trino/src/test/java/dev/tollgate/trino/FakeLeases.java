@@ -47,6 +47,7 @@ final class FakeLeases implements RouterLeases {
     List<String> missingCells = List.of();
     boolean releasesFail;
     private long failures;
+    private final Map<String, CompletableFuture<String>> preemptions = new HashMap<>();
     private final Map<String, Decision> decisions = new HashMap<>();
 
     private final class Fake implements Held {
@@ -72,6 +73,11 @@ final class FakeLeases implements RouterLeases {
         }
 
         @Override
+        public CompletableFuture<String> preemption() {
+            return preemptionOf(id);
+        }
+
+        @Override
         public void check() {
             checked.add(id);
         }
@@ -86,6 +92,10 @@ final class FakeLeases implements RouterLeases {
     public CompletableFuture<Capacities> capacities() {
         return topology.thenApply(
                 go -> new Capacities(Map.of("fra", siteCores * 1000, "iad", siteCores * 1000), longestLeasesS));
+    }
+
+    CompletableFuture<String> preemptionOf(String id) {
+        return preemptions.computeIfAbsent(id, absent -> new CompletableFuture<>());
     }
 
     double heldCores() {
@@ -106,6 +116,15 @@ final class FakeLeases implements RouterLeases {
             List<Placement.Part> parts = List.of(new Placement.Part(0, 1, here.get(0), here, here));
             Placement placement = new Placement(
                     parts, new Placement.Reserved(Map.of(here.get(0), (long) (query.cores() * 1000)), Map.of()), 0);
+            if (query.preemptible()) {
+                placement = new Placement(
+                        parts,
+                        new Placement.Reserved(Map.of(), Map.of()),
+                        0,
+                        0,
+                        null,
+                        new Placement.Preemptible(1, false));
+            }
             decisions.put(id, new Decision.Admission(id, placement, 0, 1));
             states.put(id, Lease.State.HELD);
         }

@@ -50,6 +50,26 @@ class SiteWatchTest {
     }
 
     @Test
+    void aPreemptibleQueryRunsOnShortGrantsAndIsKilledAtOnceAndCancelledWhenItsSpareGoes() {
+        bench.leases.promise = Duration.ofMillis(1500);
+        String id = bench.post(
+                        Bench.request("Query", "", "hive.sales.orders"),
+                        Map.of("X-Trino-Client-Tags", "nightly, tollgate-preemptible"))
+                .join()
+                .externalHeaders()
+                .get(Router.TRACE_TOKEN);
+        bench.fra.run("q1", id);
+        bench.pass(10);
+        assertThat(bench.fra.killed).isEmpty();
+
+        bench.leases.preemptionOf(id).complete("It was taken back.");
+        assertThat(bench.fra.killed).containsExactly("q1");
+
+        bench.router.event(completion(id, "q1"));
+        assertThat(bench.leases.states).containsEntry(id, CANCELLED);
+    }
+
+    @Test
     void theEventOfAStartReleasesNothing() {
         String id = running("q1");
         bench.router.event(completion(id, "q1").without("endTime"));

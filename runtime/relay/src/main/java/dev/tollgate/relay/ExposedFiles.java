@@ -4,12 +4,11 @@ import dev.tollgate.relay.hop.Body;
 import dev.tollgate.relay.hop.Content;
 import dev.tollgate.relay.hop.Origin;
 import dev.tollgate.relay.hop.Read;
-import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.transport.ExposedFolder;
 import io.vertx.core.Future;
 import io.vertx.core.WorkerExecutor;
 import java.io.IOException;
-import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,31 +17,93 @@ import java.util.OptionalInt;
 /** Serves the files of this site that the configuration exposes, and no others. */
 final class ExposedFiles implements Origin {
     private final ExposedFolders folders;
+    private final ExposedBuckets buckets;
     private final WorkerExecutor disk;
     private final Digests digests;
 
+<<<<<<< HEAD
     private record Found(Path file, FileVersion version) {}
 
     ExposedFiles(List<ExposedFolder> folders, WorkerExecutor disk, Digests digests) {
         this.folders = new ExposedFolders(folders);
+||||||| constructed merge base
+    ExposedFiles(List<ExposedFolder> folders, WorkerExecutor disk) {
+        this.folders = new ExposedFolders(folders);
+=======
+    private record Found(StoredFile file, FileVersion version) {}
+
+    ExposedFiles(List<ExposedFolder> folders, ExposedBuckets buckets, WorkerExecutor disk, Digests digests) {
+        this.digests = digests;
+        this.folders = new ExposedFolders(
+                folders.stream().filter(folder -> !folder.liesInABucket()).toList());
+        this.buckets = buckets;
+>>>>>>> 55539368
         this.disk = disk;
         this.digests = digests;
     }
 
     @Override
     public Future<Content> open(Read read) {
+<<<<<<< HEAD
         return find(read).compose(found -> disk.executeBlocking(() -> content(found.file, found.version, read), false));
     }
 
     /** Of the file that a read within this site names. */
     Future<CopyView> describe(Read read) {
         return find(read).compose(found -> disk.executeBlocking(() -> CopyView.of(found.file, found.version), false));
+||||||| constructed merge base
+        return disk.executeBlocking(() -> content(folders.find(read), read), false);
+=======
+        return find(read).compose(found -> content(found.file, found.version, read));
+    }
+
+    /** Of the file that a read within this site names. */
+    Future<CopyView> describe(Read read) {
+        return find(read.wantingDigest()).compose(found -> found.file.describe(found.version));
+>>>>>>> 55539368
     }
 
     Future<List<String>> folderFaults() {
-        return disk.executeBlocking(folders::faults, false);
+        List<Future<List<String>>> checks = new ArrayList<>(buckets.faults());
+        checks.add(disk.executeBlocking(folders::faults, false));
+        return Future.all(checks)
+                .map(done -> checks.stream()
+                        .flatMap(check -> check.result().stream())
+                        .toList());
     }
 
+    private Future<Found> find(Read read) {
+        String site = read.route().sites().get(0);
+        return Future.succeededFuture()
+                .compose(nothing -> stored(read, site))
+                .compose(file -> FileVersion.needsDigest(read.headers())
+                        ? file.digest().map(digest -> new Found(file, new FileVersion(file.stamps(), site, digest)))
+                        : Future.succeededFuture(new Found(file, FileVersion.ofOwnCopy(file.stamps(), site))));
+    }
+
+    /** A store checks the version of each GET itself, so one that names its version needs no HEAD before it. */
+    private Future<StoredFile> stored(Read read, String site) {
+        String wanted = read.headOnly()
+                        || read.headers().containsKey("If-None-Match")
+                        || read.headers().containsKey("If-Modified-Since")
+                ? null
+                : read.headers().get("If-Match");
+        return buckets.named(read)
+                .map(object -> buckets.find(
+                        object,
+                        last -> FileVersion.ofOwnCopy(last.stamps(), site)
+                                .etag()
+                                .equals(wanted)))
+                .orElseGet(() -> disk.executeBlocking(() -> onDisk(read), false));
+    }
+
+    private StoredFile onDisk(Read read) throws IOException, InterruptedException {
+        ExposedFolders.Found found = folders.find(read);
+        FileStamps stamps = found.immutable() ? FileStamps.of(found.file()) : FileStamps.settled(found.file());
+        return new DiskFile(found.file(), stamps, disk, digests);
+    }
+
+<<<<<<< HEAD
     private Future<Found> find(Read read) {
         return disk.executeBlocking(() -> ownCopy(read), false)
                 .compose(own -> FileVersion.needsDigest(read.headers())
@@ -60,15 +121,28 @@ final class ExposedFiles implements Origin {
     }
 
     private Content content(Path file, FileVersion version, Read read) throws IOException {
+||||||| constructed merge base
+    private Content content(ExposedFolders.Found found, Read read) throws IOException, InterruptedException {
+        Path file = found.file();
+        FileVersion version = new FileVersion(found.immutable() ? FileStamps.of(file) : FileStamps.settled(file));
+=======
+    private static Future<Content> content(StoredFile file, FileVersion version, Read read) {
+>>>>>>> 55539368
         long size = version.stamps().size();
         Map<String, String> headers = new HashMap<>(
                 Map.of("ETag", version.etag(), "Last-Modified", version.lastModified(), "Content-Length", "" + size));
         OptionalInt failed = version.failedCondition(read.headers());
         if (failed.orElse(0) == 412) {
+<<<<<<< HEAD
             throw new ReadRefusal(
                     412, "The file has changed, or this copy of it is another version. Read it again from its start.");
+||||||| constructed merge base
+            throw new ReadRefusal(412, "The file has changed. Read it again from its start.");
+=======
+            throw FileVersion.changed();
+>>>>>>> 55539368
         } else if (failed.isPresent()) {
-            return new Content(failed.getAsInt(), headers, Body.EMPTY);
+            return Future.succeededFuture(new Content(failed.getAsInt(), headers, Body.EMPTY));
         }
 
         ByteRange asked = ByteRange.of(version.range(read.headers()), size);
@@ -81,6 +155,7 @@ final class ExposedFiles implements Origin {
             headers.put("Content-Range", "bytes " + span + "/" + size);
         }
         int status = asked == null ? 200 : range.length() == 0 ? 416 : 206;
-        return new Content(status, headers, read.headOnly() ? Body.EMPTY : new FileBody(file, version, range, disk));
+        Future<Body> body = read.headOnly() ? Future.succeededFuture(Body.EMPTY) : file.open(range);
+        return body.map(opened -> new Content(status, headers, opened));
     }
 }

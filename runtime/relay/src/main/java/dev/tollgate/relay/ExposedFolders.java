@@ -140,11 +140,23 @@ final class ExposedFolders {
     }
 
     /** A query states its own residency, so the folder's must be checked where the data lies. */
+<<<<<<< HEAD
     private static Optional<String> refusal(ExposedFolder folder, ReadRoute route) {
         if (folder.limitsTenants()
                 && requireNonNull(folder.tenants()).stream()
                         .noneMatch(tenant -> route.flow().startsWith(tenant + ":"))) {
             return Optional.of("The folder " + folder.name() + " is not open to the tenant that owns this ID.");
+||||||| constructed merge base
+    private static void requireAllowed(ExposedFolder folder, ReadRoute route) {
+        List<String> tenants = folder.tenants();
+        if (tenants != null && tenants.stream().noneMatch(tenant -> route.flow().startsWith(tenant + ":"))) {
+            throw new ReadRefusal(403, "The folder " + folder.name() + " is not open to the tenant that owns this ID.");
+=======
+    static void requireAllowed(ExposedFolder folder, ReadRoute route) {
+        List<String> tenants = folder.tenants();
+        if (tenants != null && tenants.stream().noneMatch(tenant -> route.flow().startsWith(tenant + ":"))) {
+            throw new ReadRefusal(403, "The folder " + folder.name() + " is not open to the tenant that owns this ID.");
+>>>>>>> 55539368
         }
         List<String> allowed = folder.allowedSites();
         if (allowed != null && !allowed.containsAll(route.sites())) {
@@ -178,9 +190,21 @@ final class ExposedFolders {
     /** A URI gives the system a name's very bytes, where a string would be encoded as the locale says. */
     private static Path decode(String percentEncoded) {
         try {
-            return Path.of(URI.create("file://" + percentEncoded.replaceAll("(/|%2[Ff])+", "/")));
+            return Path.of(uri(percentEncoded));
         } catch (IllegalArgumentException fault) {
-            throw new ReadRefusal(400, "The file's name must be percent-encoded, and hold no NUL.");
+            throw badName();
         }
+    }
+
+    static URI uri(String percentEncoded) {
+        try {
+            return URI.create("file://" + percentEncoded.replaceAll("(/|%2[Ff])+", "/"));
+        } catch (IllegalArgumentException fault) {
+            throw badName();
+        }
+    }
+
+    private static ReadRefusal badName() {
+        return new ReadRefusal(400, "The file's name must be percent-encoded, and hold no NUL.");
     }
 }

@@ -14,16 +14,16 @@ import java.nio.file.StandardOpenOption;
 /** A range of one version of a file. It fails as soon as the file changes, so no byte of another version is sent. */
 final class FileBody implements Body {
     private final Path path;
-    private final FileVersion version;
+    private final FileStamps stamps;
     private final FileChannel file;
     private final WorkerExecutor disk;
     private final long end;
     private volatile long position;
     private volatile byte[] chunk = new byte[0];
 
-    FileBody(Path path, FileVersion version, ByteRange range, WorkerExecutor disk) throws IOException {
+    FileBody(Path path, FileStamps stamps, ByteRange range, WorkerExecutor disk) throws IOException {
         this.path = path;
-        this.version = version;
+        this.stamps = stamps;
         file = FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
         this.disk = disk;
         position = range.from();
@@ -41,7 +41,7 @@ final class FileBody implements Body {
         chunk = into;
         long from = position;
         int got = file.read(ByteBuffer.wrap(into, 0, length), from);
-        if (got <= 0 || !version.stamps().equals(FileStamps.of(path))) {
+        if (got <= 0 || !stamps.equals(FileStamps.of(path))) {
             throw new IOException("The file has changed.");
         }
         position = from + got;

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a file system says of a file's state.
+ * What a file system or an object store says of a file's state.
  *
  * @param changed unlike {@code modified}, it cannot be set back
  */

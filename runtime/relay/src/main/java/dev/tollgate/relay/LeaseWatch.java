@@ -4,6 +4,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.TenantTree;
 import dev.tollgate.relay.hop.Pump;
 import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.spare.Rank;
@@ -130,7 +131,15 @@ final class LeaseWatch {
                     held.lease.line(),
                     topologies.prices());
         }
+<<<<<<< HEAD
         heldUntilMs = sentMs + (long) (1000 * held.lease.remainingS());
+||||||| constructed merge base
+        heldUntilMs = sentMs + (long) (1000 * held.remainingS);
+=======
+        TenantTree tenants = topologies.estate().tenants();
+        permit.weights = tenants.hasWeights() ? tenants.weightsOf(query.tenant()) : null;
+        heldUntilMs = sentMs + (long) (1000 * held.remainingS);
+>>>>>>> 55539368
         awaitsAnswer = false;
         refused = false;
         return permit;

@@ -92,10 +92,23 @@ public final class Relay implements AutoCloseable {
         }
         Vertx vertx = loops.vertx();
 
+<<<<<<< HEAD
         ExposedFiles files = new ExposedFiles(
                 settings.folders(),
                 vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS),
                 new Digests(vertx, heapBytes / 16));
+||||||| constructed merge base
+        ExposedFiles files =
+                new ExposedFiles(settings.folders(), vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS));
+=======
+        ExposedBuckets buckets = new ExposedBuckets(vertx, settings.folders(), heapBytes / 32);
+        stopSteps.push(buckets::close);
+        ExposedFiles files = new ExposedFiles(
+                settings.folders(),
+                buckets,
+                vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS),
+                new Digests(vertx, heapBytes / 16));
+>>>>>>> 55539368
         int mostReads = (int) Math.min(MOST_READS, heapBytes / HEAP_BYTES_PER_READ);
         LinkRates rates = new LinkRates();
         SharedLinks links = new SharedLinks(rates, requireNonNullElse(settings.spareUpTo(), 1.0), loops.next());

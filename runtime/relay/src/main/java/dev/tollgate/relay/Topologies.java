@@ -103,8 +103,17 @@ final class Topologies {
             for (String name : view.resources()) {
                 Resource resource = estate.resource(estate.resourceIndex(name));
                 if (resource.kind() == Resource.Kind.LINK) {
+<<<<<<< HEAD
                     rates.learn(
                             name, new LinkRates.Rate(view.version(), bytesPerS(resource.capacity(), scale), amender));
+||||||| constructed merge base
+                    rates.learn(name, new LinkRates.Rate(version, bytesPerS(resource.capacity(), scale)));
+=======
+                    rates.learn(
+                            name,
+                            new LinkRates.Rate(
+                                    version, bytesPerS(resource.capacity(), scale), resource.rttMs() / 1000));
+>>>>>>> 55539368
                 }
             }
         }

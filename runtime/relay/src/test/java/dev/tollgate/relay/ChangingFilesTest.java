@@ -66,7 +66,7 @@ class ChangingFilesTest {
                 List.of(
                         new ExposedFolder("d", "a", data.toString(), null, null),
                         new ExposedFolder("memory", "a", memory.toString(), null, null),
-                        new ExposedFolder("immutable", "a", memory.toString(), null, null, true)),
+                        new ExposedFolder("immutable", "a", memory.toString(), null, null, true, null)),
                 64);
         // The slow query reads at 800 kbit/s at most, and mostly on spare. No link's rate holds back a floor.
         rig.setGbps(0.0008, 0.0008, 10);

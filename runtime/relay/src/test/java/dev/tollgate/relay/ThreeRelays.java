@@ -144,8 +144,18 @@ final class ThreeRelays implements AutoCloseable {
                             FOUNDING,
                             peers,
                             security,
+<<<<<<< HEAD
                             relay));
             relays.put(site, Relay.start(file, heapBytes, LINE_WAIT_MS));
+||||||| constructed merge base
+                            relay));
+            relays.put(site, Relay.start(file, heapBytes));
+=======
+                            relay,
+                            null,
+                            null));
+            relays.put(site, Relay.start(file, heapBytes));
+>>>>>>> 55539368
         }
     }
 
@@ -253,7 +263,7 @@ final class ThreeRelays implements AutoCloseable {
                 id, new QueryRecord(new Decision.Admission(id, placement, 0, 1), new Lease(Lease.State.HELD, leaseS)));
     }
 
-    /** With a floor of 0, which a live cluster does not give yet. */
+    /** With a floor of 0. */
     void admitOnSpare(String id, double gb, double rank, String route) {
         admitWithFloor(id, gb, 0, 0, rank, route);
     }

@@ -3,7 +3,7 @@ package dev.tollgate.replica;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
-import dev.tollgate.admission.requests.FairShare;
+import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.ledger.Applied;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;

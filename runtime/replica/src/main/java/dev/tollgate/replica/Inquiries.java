@@ -3,13 +3,16 @@ package dev.tollgate.replica;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Decided;
+import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.QueryFilter;
 import dev.tollgate.model.QueryList;
 import dev.tollgate.replica.activity.QueryLister;
+import dev.tollgate.replica.archive.WholeHistory;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Errors;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -18,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves operators with what the leader alone does not have: the replicas' states, and what is read from the disk. */
 final class Inquiries implements AutoCloseable {
@@ -30,29 +34,58 @@ final class Inquiries implements AutoCloseable {
             new QueryFilter(QueryList.State.WAITING, "", null, null, null, null, null), null, 1);
 
     private final Consensus consensus;
+    private final WholeHistory history;
     private final LeaderThread leader;
     private final ReadingDesk lists = new ReadingDesk("lists", 16);
     /** Relays read a query before they serve it, so these do not queue behind lists. */
     private final ReadingDesk queries = new ReadingDesk("queries", 1024);
+    /** These two may wait for the archive. */
+    private final ReadingDesk refusals = new ReadingDesk("lists of refusals", 16);
+
+    private final ReadingDesk archivedQueries = new ReadingDesk("archived queries", 64);
 
     private final SharedRound<Answer> waitingLine = new SharedRound<>(
             () -> ask(ALL_WAITING),
             answer -> answer instanceof Answer.Waiting all ? all.queries().size() / WAITING_QUERIES_PER_MS_OF_REST : 0);
     private final ScheduledExecutorService timer =
             Executors.newSingleThreadScheduledExecutor(Threads.named("problems"));
+    private volatile boolean outOfDisk;
 
-    Inquiries(Consensus consensus, LeaderThread leader) {
+    Inquiries(Consensus consensus, WholeHistory history, LeaderThread leader) {
+        this.history = history;
         this.consensus = consensus;
         this.leader = leader;
     }
 
     /** While this replica leads, it has the leader look for problems. */
     void start() {
+<<<<<<< HEAD
         Future<?> unused = timer.scheduleWithFixedDelay(
                 Errors.logged(() -> leader.request(new Request.LogProblems(consensus.replicas()), answer -> {})),
                 LOOK_EVERY_MS,
                 LOOK_EVERY_MS,
                 TimeUnit.MILLISECONDS);
+||||||| constructed merge base
+        Future<?> unused = timer.scheduleWithFixedDelay(
+                () -> leader.request(new Request.LogProblems(consensus.replicas()), answer -> {}),
+                LOOK_EVERY_MS,
+                LOOK_EVERY_MS,
+                TimeUnit.MILLISECONDS);
+=======
+        Future<?> unused =
+                timer.scheduleWithFixedDelay(this::look, LOOK_EVERY_MS, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private void look() {
+        List<ReplicaView> replicas = consensus.replicas();
+        outOfDisk = ReplicaView.areOutOfDisk(replicas);
+        leader.request(new Request.LogProblems(replicas), answer -> {});
+    }
+
+    /** Whether too few of the cell's replicas had room at the last look. */
+    boolean isOutOfDisk() {
+        return outOfDisk;
+>>>>>>> 55539368
     }
 
     /** Any other request goes straight to the leader. */
@@ -62,7 +95,7 @@ final class Inquiries implements AutoCloseable {
         } else if (request instanceof Request.ListQueries list && list.filter().state() == QueryList.State.RUNNING) {
             afterSync(lists, reply, () -> QueryLister.running(consensus.activity(), list));
         } else if (request instanceof Request.ListQueries list && list.filter().state() == QueryList.State.REFUSED) {
-            afterSync(lists, reply, () -> QueryLister.refused(consensus.activity(), consensus.history()::events, list));
+            afterSync(refusals, reply, () -> QueryLister.refused(consensus.activity(), history::events, list));
         } else if (request instanceof Request.ListQueries list) {
             after(
                     waitingLine.ask(),
@@ -74,15 +107,31 @@ final class Inquiries implements AutoCloseable {
         } else if (request instanceof Request.ReadActivity read) {
             afterSync(lists, reply, () -> new Answer.Day(consensus.activity().view(read.from(), read.tenant())));
         } else if (request instanceof Request.ReadQuery read) {
-            after(ask(read), queries, reply, Answer.Unknown.class, notWaiting -> {
-                Decided decided = consensus.history().find(read.id());
-                return decided == null || decided.query() == null
-                        ? new Answer.Unknown(read.id())
-                        : new Answer.Asked(decided.query());
-            });
+            readQuery(read, reply);
         } else {
             leader.request(request, reply);
         }
+    }
+
+    private void readQuery(Request.ReadQuery read, Consumer<Answer> reply) {
+        String id = read.id();
+        Consumer<Answer> orFromTheArchive = local -> {
+            if (local instanceof Answer.Unknown && history.mayBeArchived(id)) {
+                archivedQueries.read(() -> reply.accept(queryOf(id, history.find(id))), reply);
+            } else {
+                reply.accept(local);
+            }
+        };
+        after(
+                ask(read),
+                queries,
+                orFromTheArchive,
+                Answer.Unknown.class,
+                notWaiting -> queryOf(id, consensus.history().find(id)));
+    }
+
+    private static Answer queryOf(String id, @Nullable Decided decided) {
+        return decided == null || decided.query() == null ? new Answer.Unknown(id) : new Answer.Asked(decided.query());
     }
 
     private Answer withReplicas(Answer answer) {
@@ -122,5 +171,7 @@ final class Inquiries implements AutoCloseable {
         timer.shutdown();
         lists.close();
         queries.close();
+        refusals.close();
+        archivedQueries.close();
     }
 }

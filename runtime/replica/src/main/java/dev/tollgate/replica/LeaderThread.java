@@ -15,6 +15,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -61,8 +62,10 @@ final class LeaderThread implements AutoCloseable {
     private final AtomicLong lostEpoch = new AtomicLong(NO_EPOCH);
     private final Consensus consensus;
     private final Founder founder;
+    private final BooleanSupplier mayLead;
     private final int cells;
     private final Thread thread;
+    private final Replies replies;
     private volatile long epoch = NO_EPOCH;
     private volatile boolean closed;
     private volatile Set<String> shedTenants = Set.of();
@@ -74,12 +77,15 @@ final class LeaderThread implements AutoCloseable {
     private long leaderlessAtMicros;
     private @Nullable Leader leader;
 
-    LeaderThread(Consensus consensus, Founder founder, int cells, Consumer<Throwable> onDeath) {
+    LeaderThread(
+            Consensus consensus, Founder founder, BooleanSupplier mayLead, int cells, Consumer<Throwable> onDeath) {
         this.consensus = consensus;
         this.founder = founder;
+        this.mayLead = mayLead;
         this.cells = cells;
         thread = Threads.named("leader").newThread(this::run);
         thread.setUncaughtExceptionHandler((dead, cause) -> onDeath.accept(cause));
+        replies = new Replies(thread);
     }
 
     void start() {
@@ -185,6 +191,9 @@ final class LeaderThread implements AutoCloseable {
             if (nowMicros() < reopenAtMicros) {
                 return reopenAtMicros;
             }
+            if (!mayLead.getAsBoolean() || consensus.leadingTerm() != term) {
+                return nowMicros() + REOPEN_PAUSE_MICROS;
+            }
             lastEpoch = Epochs.next(term, lastEpoch);
             epoch = lastEpoch;
             consensus.propose(Batch.opening(epoch, System.currentTimeMillis()));
@@ -205,16 +214,26 @@ final class LeaderThread implements AutoCloseable {
             LOG.info("Leading in epoch {}.", epoch);
         } else {
             leader.applied(applied, nowMicros());
+            replies.flush();
         }
     }
 
     /** Each input is dated after it is taken, so that nothing seems to have arrived earlier than it did. */
     private long serve(Leader serving) {
+<<<<<<< HEAD
         Consumer<Inbox.Call> ask = call -> ask(serving, call);
+||||||| constructed merge base
+        Consumer<Inbox.Call> ask = call -> serving.request(call.request(), call.reply(), nowMicros());
+=======
+        Consumer<Inbox.Call> ask =
+                call -> serving.request(call.request(), replies.collecting(call.reply()), nowMicros());
+>>>>>>> 55539368
         inbox.messages.take(OTHERS_PER_TURN, message -> serving.receive(message, nowMicros()));
         inbox.others.take(OTHERS_PER_TURN, ask);
         inbox.takeQueries(QUERIES_PER_TURN, ask);
+        replies.flush();
         long due = serving.advance(nowMicros(), System.currentTimeMillis());
+        replies.flush();
         shedTenants = serving.overloadedTenants();
         return due;
     }
@@ -246,6 +265,7 @@ final class LeaderThread implements AutoCloseable {
         if (former != null) {
             LOG.info("Epoch {} has ended.", lastEpoch);
             former.resign();
+            replies.flush();
         }
     }
 

@@ -12,18 +12,18 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Threads that help the leader's through about a millisecond of work. Waking a thread can take much of that, so work is
+ * Threads that plan for the leader's, about a millisecond at a time. Waking a thread can take much of that, so work is
  * claimed piece by piece, and the leader never waits for a helper that has not begun.
  */
-final class PlannerPool {
-    private static final int MOST_HELPERS = 3;
+public final class PlannerPool {
+    private static final int MOST_HELPERS = 7;
 
     private final int helpers;
     private final Executor threads;
 
-    /** The replica's other threads need most of the cores. */
-    PlannerPool(int cores) {
-        helpers = Math.min(MOST_HELPERS, cores / 2 - 1);
+    /** The replica's other threads need some of the cores, though helpers work only in short spurts. */
+    public PlannerPool(int cores) {
+        helpers = Math.min(MOST_HELPERS, cores * 3 / 4 - 1);
         threads = new ThreadPoolExecutor(
                 0,
                 Math.max(1, helpers),
@@ -34,16 +34,26 @@ final class PlannerPool {
                 new ThreadPoolExecutor.DiscardPolicy());
     }
 
-    /** As {@link dev.tollgate.admission.Outbox#sideBySide}. It throws what a hand threw, once all are done. */
-    void share(int pieces, List<IntConsumer> hands) {
-        Job job = new Job(pieces, hands);
-        for (int helper = 0; helper < Math.min(helpers, hands.size() - 1); helper++) {
-            threads.execute(job::work);
-        }
-        job.work();
-        job.done.arriveAndAwaitAdvance();
-        if (job.fault != null) {
-            throw new IllegalStateException("A shared piece of work failed.", job.fault);
+    /** As {@link dev.tollgate.admission.Outbox#beginSideBySide}. Finishing throws what a hand threw, once all are done. */
+    public Runnable begin(int pieces, List<IntConsumer> hands) {
+        Job job = new Job(pieces);
+        wake(job, hands.subList(1, Math.max(1, Math.min(helpers + 1, hands.size()))));
+        return () -> {
+            job.work(hands.get(0));
+            job.done.arriveAndAwaitAdvance();
+            if (job.fault != null) {
+                throw new IllegalStateException("A shared piece of work failed.", job.fault);
+            }
+        };
+    }
+
+    /** A wake-up costs the waker as much as a plan, so the leader wakes one helper, which wakes the rest. */
+    private void wake(Job job, List<IntConsumer> hands) {
+        if (!hands.isEmpty()) {
+            threads.execute(() -> {
+                hands.subList(1, hands.size()).forEach(hand -> threads.execute(() -> job.work(hand)));
+                job.work(hands.get(0));
+            });
         }
     }
 
@@ -52,23 +62,18 @@ final class PlannerPool {
         final Phaser done;
 
         volatile @Nullable Throwable fault;
-
-        private final AtomicInteger nextHand = new AtomicInteger();
         private final AtomicInteger nextPiece = new AtomicInteger();
         private final int pieces;
-        private final List<IntConsumer> hands;
 
-        Job(int pieces, List<IntConsumer> hands) {
+        Job(int pieces) {
             done = new Phaser(pieces + 1);
             this.pieces = pieces;
-            this.hands = hands;
         }
 
-        void work() {
-            int hand = nextHand.getAndIncrement();
-            for (int piece; hand < hands.size() && (piece = nextPiece.getAndIncrement()) < pieces; ) {
+        void work(IntConsumer hand) {
+            for (int piece; (piece = nextPiece.getAndIncrement()) < pieces; ) {
                 try {
-                    hands.get(hand).accept(piece);
+                    hand.accept(piece);
                 } catch (RuntimeException | Error thrown) {
                     fault = thrown;
                 }

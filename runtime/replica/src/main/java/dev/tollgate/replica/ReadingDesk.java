@@ -1,6 +1,7 @@
 package dev.tollgate.replica;
 
 import dev.tollgate.admission.Answer;
+import dev.tollgate.ledger.ArchiveException;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.replica.store.Threads;
 import java.util.concurrent.ExecutorService;
@@ -34,6 +35,8 @@ public final class ReadingDesk implements AutoCloseable {
                     reading.run();
                 } catch (InvalidInputException fault) {
                     refuse.accept(new Answer.Invalid(fault.field(), fault.problem()));
+                } catch (ArchiveException fault) {
+                    refuse.accept(new Answer.Overloaded(String.valueOf(fault.getMessage()), true));
                 } catch (RuntimeException fault) {
                     refuse.accept(new Answer.Unavailable("The history cannot be read: " + fault));
                 } finally {

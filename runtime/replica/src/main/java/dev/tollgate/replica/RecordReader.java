@@ -2,7 +2,7 @@ package dev.tollgate.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.admission.requests.FairShare;
+import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Monotonic;
 import java.util.ArrayDeque;
@@ -33,16 +33,20 @@ final class RecordReader implements AutoCloseable {
     /** The owner whose turn it is comes first. */
     private final Map<String, Deque<Task>> waiting = new LinkedHashMap<>();
 
-    RecordReader() {
-        this(
-                new ThreadPoolExecutor(
-                        0, 1, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), Threads.named("read-records")),
-                Monotonic::millis);
+    RecordReader(String name, int threads) {
+        this(pool(name, threads), Monotonic::millis);
     }
 
     RecordReader(Executor thread, LongSupplier millis) {
         this.thread = thread;
         this.millis = millis;
+    }
+
+    private static Executor pool(String name, int threads) {
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
+                threads, threads, 1, TimeUnit.MINUTES, new LinkedBlockingQueue<>(), Threads.named(name));
+        pool.allowCoreThreadTimeOut(true);
+        return pool;
     }
 
     /** Runs one of the two. */

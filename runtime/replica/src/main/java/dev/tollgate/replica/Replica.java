@@ -9,20 +9,36 @@ import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.ArchivedCell;
+import dev.tollgate.model.Capability;
+import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Problem;
+import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.placement.Policy;
+import dev.tollgate.replica.archive.ArchiveHealth;
+import dev.tollgate.replica.archive.Archiver;
+import dev.tollgate.replica.archive.EarlierGenerations;
+import dev.tollgate.replica.archive.WholeHistory;
 import dev.tollgate.replica.raft.Consensus;
+<<<<<<< HEAD
 import dev.tollgate.replica.raft.Epochs;
+||||||| constructed merge base
+=======
+import dev.tollgate.replica.raft.Duty;
+>>>>>>> 55539368
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.raft.Members;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.HistorySize;
 import dev.tollgate.replica.store.Identity;
 import dev.tollgate.replica.store.Inspection;
 import dev.tollgate.replica.store.OtherSites;
@@ -35,6 +51,7 @@ import java.io.IOException;
 import java.net.BindException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -52,6 +69,10 @@ import org.slf4j.LoggerFactory;
 /** One replica of a cell. It keeps the ledger, and decides queries while it leads. Any thread may call it. */
 public final class Replica implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Replica.class);
+    private static final int ARCHIVE_READS_AT_ONCE = 8;
+    private static final Duration ARCHIVE_TIMEOUT = Duration.ofSeconds(5);
+    private static final Answer JUST_WOKEN = new Answer.Unavailable(
+            "It was paused, and is asking its archive whether the cell has been restored since.");
 
     /** How a leader reaches the rest of the cluster. No call may block. */
     public interface Network {
@@ -72,7 +93,12 @@ public final class Replica implements AutoCloseable {
     private final LeaderThread leaderThread;
     private final Inquiries inquiries;
     private final HeapShare heapShare;
-    private final RecordReader records = new RecordReader();
+    private final RecordReader records = new RecordReader("read-records", 1);
+    private final RecordReader archivedRecords = new RecordReader("read-archive", ARCHIVE_READS_AT_ONCE);
+    private final @Nullable ObjectStore archive;
+    private final WholeHistory history;
+    private final EarlierGenerations earlierGenerations;
+    private final @Nullable Archiver archiver;
 
     /** Returns once it listens. It takes part once it has heard from the cell's other replicas. */
     public static Replica start(NodeConfig config, Path ticket, Policy policy, Network network) throws IOException {
@@ -90,12 +116,16 @@ public final class Replica implements AutoCloseable {
         }
         replica.leaderThread.start();
         replica.inquiries.start();
+        if (replica.archiver != null) {
+            replica.archiver.start();
+        }
         return replica;
     }
 
     private Replica(NodeConfig config, Path ticket, Policy policy, Network network, RaftTuning tuning)
             throws IOException {
         int index = cellIndex(config);
+        archive = config.archive() == null ? null : openArchive(config.archive());
         cell = config.founding().cells().get(index);
         Members members = Members.of(config, cell);
         data = new DataFolder(Path.of(requireNonNull(config.dataDir())), Identity.of(config.founding(), cell.name()));
@@ -115,14 +145,36 @@ public final class Replica implements AutoCloseable {
             }
             throw explain("cannot start", fault);
         }
+        history = new WholeHistory(cell.name(), consensus::history, consensus::standing, archive);
+        earlierGenerations = new EarlierGenerations(
+                archive, config.founding().clusterId(), data.scratch().resolve("restored"));
+        archiver = archive == null
+                ? null
+                : new Archiver(
+                        archive,
+                        consensus,
+                        history,
+                        this::ledger,
+                        data.scratch().resolve("uploads"));
         heapShare = new HeapShare(config.name(), () -> consensus.activity().leaseBytes());
         leaderThread = new LeaderThread(
                 consensus,
-                (opening, now) ->
-                        new Leader(opening, config.name(), consensus.activity(), policy, new Wiring(network), now),
+                (opening, now) -> new Leader(
+                        opening, config.name(), history.behind(consensus.activity()), policy, new Wiring(network), now),
+                archiver == null ? () -> true : archiver::mayLead,
                 cellsNamedIn(config),
                 this::fail);
-        inquiries = new Inquiries(consensus, leaderThread);
+        inquiries = new Inquiries(consensus, history, leaderThread);
+    }
+
+    /** It sends nothing, so it works while the store is down. */
+    public static ObjectStore openArchive(NodeConfig.Archive archive) {
+        try {
+            String credentials = archive.credentialsFile();
+            return ObjectStore.open(archive.url(), credentials == null ? null : Path.of(credentials), ARCHIVE_TIMEOUT);
+        } catch (IllegalArgumentException wrong) {
+            throw new InvalidInputException("archive", "cannot be used: " + wrong.getMessage() + ".");
+        }
     }
 
     private static int cellsNamedIn(NodeConfig config) {
@@ -147,7 +199,16 @@ public final class Replica implements AutoCloseable {
 
     /** Answers exactly once, maybe on the leader's thread, so {@code reply} must be quick. */
     public void request(Request request, Consumer<Answer> reply) {
-        inquiries.request(request, reply);
+        if (archiver != null && archiver.mayHaveMissedARestore()) {
+            reply.accept(JUST_WOKEN);
+        } else {
+            inquiries.request(request, reply);
+        }
+    }
+
+    /** Whether it has seen that a restore has given its cell a new generation. */
+    public boolean isReplaced() {
+        return archiver != null && archiver.isClosed();
     }
 
     public void receive(Message message) {
@@ -172,33 +233,65 @@ public final class Replica implements AutoCloseable {
         return ledger;
     }
 
+    public Duty duty() {
+        return consensus.duty();
+    }
+
+    /** The cell's replicas and standbys as this one sees them, or none unless it leads. */
+    public List<ReplicaView> replicas() {
+        return consensus.replicas();
+    }
+
+    /** What is wrong with its disk or processor. */
+    public List<String> ailments() {
+        return consensus.ailments();
+    }
+
     /** Whether a stored file is damaged, and not yet replaced. */
     public boolean isDamaged() {
         return consensus.isDamaged();
     }
 
     /**
-     * The events that this replica has applied, which on a follower may lag. It reads the disk, and so may block.
+     * The events that this replica has applied, which on a follower may lag. It reads the disk or the archive, and so may block.
      * Large events end the page early, so only an empty one marks the end.
      *
      * @throws IllegalStateException while a checkpoint is being installed, and once stopped
      */
     public List<Event> events(long after, int limit) {
         try {
-            return consensus.history().events(after, limit);
+            return history.events(after, limit);
         } catch (CompletionException | RejectedExecutionException fault) {
             throw new IllegalStateException("The history is closed.", fault);
         }
     }
 
+<<<<<<< HEAD
     /** It is run, and must not block, when events that were read here turn out not to be the cell's. */
     public void onHistoryReplaced(Runnable action) {
         onHistoryReplaced = action;
     }
 
     /** What this replica has applied about an ID. It may read the disk. */
+||||||| constructed merge base
+    /** What this replica has applied about an ID. It may read the disk. */
+=======
+    public EarlierGenerations earlierGenerations() {
+        return earlierGenerations;
+    }
+
+    public ArchiveHealth archiveHealth() {
+        return history.health();
+    }
+
+    public HistorySize historySize() {
+        return consensus.history().size();
+    }
+
+    /** What this replica has applied about an ID. It may read the disk, or the archive. */
+>>>>>>> 55539368
     public @Nullable Decided find(String id) {
-        return consensus.history().find(id);
+        return history.find(id);
     }
 
     public Event.@Nullable Admit admission(String id) {
@@ -279,8 +372,14 @@ public final class Replica implements AutoCloseable {
         leaderThread.close();
         inquiries.close();
         records.close();
+        archivedRecords.close();
         stopped.complete(null);
-        try (claim) {
+        try (claim;
+                archive;
+                earlierGenerations) {
+            if (archiver != null) {
+                archiver.close();
+            }
             consensus.close();
         } catch (IOException fault) {
             LOG.warn("The replica did not close cleanly.", fault);
@@ -289,11 +388,6 @@ public final class Replica implements AutoCloseable {
 
     /** Joins the leader to the log and the network. */
     private final class Wiring implements Outbox, Consensus.Listener {
-        @Override
-        public boolean sharesSpare() {
-            return false;
-        }
-
         private final PlannerPool planners =
                 new PlannerPool(Runtime.getRuntime().availableProcessors());
         private final Network network;
@@ -328,11 +422,40 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
+        public void lookUpInArchive(String owner, Runnable reading, Runnable refusal) {
+            archivedRecords.read(owner, reading, refusal);
+        }
+
+        @Override
+        public @Nullable Decided findRestored(ArchivedCell of, String id) {
+            return earlierGenerations.find(of, id);
+        }
+
+        @Override
+        public boolean isReplaced() {
+            return Replica.this.isReplaced();
+        }
+
+        @Override
+        public @Nullable ArchiveMark uploaded() {
+            return archiver == null ? null : archiver.uploaded();
+        }
+
+        @Override
+        public List<Problem> archiveProblems() {
+            LedgerView view = ledger;
+            return archive == null && view != null && view.progress().archived() != null
+                    ? List.of(history.health().notConfigured())
+                    : history.health().problems();
+        }
+
+        @Override
         public LeaseMemory leaseMemory() {
             return heapShare;
         }
 
         @Override
+<<<<<<< HEAD
         public long salt() {
             return ThreadLocalRandom.current().nextLong();
         }
@@ -343,13 +466,21 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
+||||||| constructed merge base
+=======
+        public boolean isOutOfDisk() {
+            return inquiries.isOutOfDisk();
+        }
+
+        @Override
+>>>>>>> 55539368
         public long stopwatch() {
             return System.nanoTime() / 1000;
         }
 
         @Override
-        public void sideBySide(int pieces, List<IntConsumer> hands) {
-            planners.share(pieces, hands);
+        public Runnable beginSideBySide(int pieces, List<IntConsumer> hands) {
+            return planners.begin(pieces, hands);
         }
 
         @Override
@@ -376,6 +507,12 @@ public final class Replica implements AutoCloseable {
         @Override
         public void entryWanted() {
             leaderThread.request(new Request.Sync(), answer -> {});
+        }
+
+        @Override
+        public boolean has(Capability capability) {
+            LedgerView applied = ledger;
+            return applied != null && applied.estate().has(capability);
         }
 
         @Override

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+<<<<<<< HEAD
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.Options;
@@ -30,6 +31,11 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.TableProperties;
+||||||| constructed merge base
+=======
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+>>>>>>> 55539368
 
 /** One replica's files are damaged, and it comes to hold the same history as the others without the operator. */
 class DamageTest {
@@ -39,13 +45,15 @@ class DamageTest {
     @TempDir
     Path root;
 
-    @Test
-    void aCheckpointWhoseListOfTablesIsCutShortIsNotOpened() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+    @ParameterizedTest
+    @CsvSource({"2, MANIFEST-", "3, history.smile"})
+    void aCheckpointWhoseListOfTablesOrSegmentsIsCutShortIsNotOpened(int level, String listName) throws IOException {
+        try (TestCell cell =
+                new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level).startAll()) {
             cell.admitUntilPurged(0, 100);
             cell.awaitAgreement();
             cell.stop(0);
-            Path list = file(latest(cell, 0), "MANIFEST-");
+            Path list = file(latest(cell, 0), listName);
             try (RandomAccessFile bytes = new RandomAccessFile(list.toFile(), "rw")) {
                 bytes.setLength(CUT_BYTES);
             }
@@ -168,6 +176,7 @@ class DamageTest {
         }
     }
 
+<<<<<<< HEAD
     @Test
     void aRunningReplicaRepairsItsOpenSegment() throws IOException {
         try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
@@ -187,21 +196,34 @@ class DamageTest {
     @Test
     void inAnIdleCellTheFolderIsSoundOnceTheDamageIsCalledRepaired() throws IOException {
         try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+||||||| constructed merge base
+    @Test
+    void inAnIdleCellTheFolderIsSoundOnceTheDamageIsCalledRepaired() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+=======
+    @ParameterizedTest
+    @CsvSource({"2, OPTIONS-", "3, open-segment"})
+    void inAnIdleCellTheFolderIsSoundOnceTheDamageIsCalledRepaired(int level, String name) throws IOException {
+        try (TestCell cell =
+                new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level).startAll()) {
+>>>>>>> 55539368
             cell.admitUntilPurged(0, 100);
             cell.admitted().forEach(decision -> cell.ask(new Request.Cancel(decision.id())));
             cell.awaitAgreement();
             int follower = (cell.leader() + 1) % 3;
 
-            damageUntilFound(cell, follower);
+            damageUntilFound(cell, follower, name);
             TestCell.awaitTrue(() -> !cell.get(follower).isDamaged());
 
             latest(cell, follower).verify();
         }
     }
 
-    @Test
-    void aLeaderWhoseDamageLastsMakesWay() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+    @ParameterizedTest
+    @CsvSource({"2, OPTIONS-", "3, open-segment"})
+    void aLeaderWhoseDamageLastsMakesWay(int level, String name) throws IOException {
+        try (TestCell cell =
+                new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level).startAll()) {
             cell.admitUntilPurged(0, 100);
             cell.admitted().forEach(decision -> cell.ask(new Request.Cancel(decision.id())));
             cell.awaitAgreement();
@@ -212,7 +234,7 @@ class DamageTest {
             cell.proxy(leader, (leader + 1) % 3).ban(group);
             cell.proxy(leader, (leader + 2) % 3).ban(group);
 
-            damageUntilFound(cell, leader);
+            damageUntilFound(cell, leader, name);
 
             TestCell.awaitTrue(() -> !("r" + leader).equals(cell.get(leader).leader()));
             cell.assertKeeps(cell.admitted());
@@ -220,11 +242,11 @@ class DamageTest {
     }
 
     /** A checkpoint that was under way may take the place of the damaged one. */
-    private static void damageUntilFound(TestCell cell, int replica) {
+    private static void damageUntilFound(TestCell cell, int replica, String name) {
         TestCell.awaitTrue(() -> {
             Checkpoint latest = latest(cell, replica);
             if (!cell.get(replica).isDamaged() && isSound(latest)) {
-                flipBit(file(latest, "OPTIONS-"), 100);
+                flipBit(file(latest, name), 100);
             }
             return cell.get(replica).isDamaged();
         });

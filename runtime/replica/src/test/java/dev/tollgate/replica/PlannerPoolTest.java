@@ -32,7 +32,7 @@ class PlannerPoolTest {
         int jobs = 0;
         for (PlannerPool planners : List.of(new PlannerPool(8), new PlannerPool(1))) {
             for (int job = 0; job < 2000; job++) {
-                planners.share(runs.length, hands);
+                planners.begin(runs.length, hands).run();
                 assertThat(runs).containsOnly(++jobs);
             }
         }
@@ -48,7 +48,10 @@ class PlannerPoolTest {
             finished.incrementAndGet();
             assertThat(Thread.currentThread()).isSameAs(caller);
         };
-        assertThatIllegalStateException().isThrownBy(() -> new PlannerPool(4).share(2, Collections.nCopies(2, hand)));
+        assertThatIllegalStateException()
+                .isThrownBy(() -> new PlannerPool(4)
+                        .begin(2, Collections.nCopies(2, hand))
+                        .run());
         assertThat(finished).hasValue(2);
     }
 }

@@ -16,18 +16,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage in one replica's files never reaches a copy, and is mended from the others. */
 class RefillTest {
     @TempDir
     Path root;
 
-    @Test
-    void aFollowerIsRefilledOverTlsFromTheReplicaWhoseFilesAreWhole() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aFollowerIsRefilledOverTlsFromTheReplicaWhoseFilesAreWhole(int level) throws Exception {
         Certificates authority = new Certificates(root.resolve("authority"));
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)) {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level)) {
             for (int replica = 0; replica < 3; replica++) {
                 cell.security.put(replica, authority.issue(root.resolve("tls" + replica), authority));
             }
@@ -37,7 +39,7 @@ class RefillTest {
             int follower = (leader + 1) % 3;
             cell.stop(follower);
             cell.empty(follower);
-            flipBit(eventTable(cell.folder(leader)));
+            flipBit(eventFile(cell.folder(leader)));
             cell.start(follower);
 
             TestCell.awaitTrue(() -> cell.get(follower).obstacle() == null);
@@ -48,12 +50,14 @@ class RefillTest {
         }
     }
 
-    @Test
-    void theScrubMendsALeaderWhileItGoesOnDeciding() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void theScrubMendsALeaderWhileItGoesOnDeciding(int level) throws IOException {
+        try (TestCell cell =
+                new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level).startAll()) {
             List<Decision> decisions = cell.admit("q", 200);
             int leader = cell.leader();
-            flipBit(eventTable(cell.folder(leader)));
+            flipBit(eventFile(cell.folder(leader)));
             assertThat(isWhole(cell.folder(leader))).isFalse();
             List<Decision> during = cell.admit("during", 100);
 
@@ -65,10 +69,16 @@ class RefillTest {
         }
     }
 
-    @Test
-    void aBackupOfADamagedFileFailsAndLeavesNothing() throws IOException {
-        try (TestCell cell =
-                new TestCell(root, 3, new RaftTuning(40_000, 100, Duration.ofHours(1), 16_000), 0).startAll()) {
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void aBackupOfADamagedFileFailsAndLeavesNothing(int level) throws IOException {
+        try (TestCell cell = new TestCell(
+                        root,
+                        3,
+                        new RaftTuning(40_000, 100, Duration.ofHours(1), 16_000).withHistorySegmentBytes(3000),
+                        0)
+                .foundedAt(level)
+                .startAll()) {
             cell.admit("q", 200);
             cell.awaitAgreement();
         }
@@ -80,7 +90,7 @@ class RefillTest {
                     .orElseThrow();
         }
         Path backups = Files.createDirectory(root.resolve("backups"));
-        for (Path file : List.of(eventTable(data.root()), segment)) {
+        for (Path file : List.of(eventFile(data.root()), segment)) {
             flipBit(file);
             assertThatThrownBy(() -> Backup.take(data, backups.resolve("copy")))
                     .hasMessageContainingAll(file.getFileName().toString(), "damaged");
@@ -103,8 +113,13 @@ class RefillTest {
         return new Checkpoints(DataFolder.existing(folder)).latest();
     }
 
-    /** The oldest table of events, which no compaction rewrites. */
-    private static Path eventTable(Path folder) throws IOException {
+    /** The oldest segment or table of events, which nothing rewrites. */
+    private static Path eventFile(Path folder) throws IOException {
+        for (Path file : latest(folder).sharedFiles()) {
+            if (file.toString().endsWith(".events")) {
+                return file;
+            }
+        }
         for (Path file : latest(folder).files()) {
             if (file.toString().endsWith(".sst")
                     && new String(Files.readAllBytes(file), ISO_8859_1).contains("events")) {

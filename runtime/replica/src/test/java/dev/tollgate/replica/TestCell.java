@@ -8,10 +8,18 @@ import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
+<<<<<<< HEAD
 import dev.tollgate.placement.Policy;
+||||||| constructed merge base
+=======
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.QueryRecord;
+>>>>>>> 55539368
 import dev.tollgate.ports.Ports;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.store.Checkpoint;
+import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Segment;
@@ -46,7 +54,8 @@ import org.apache.ratis.util.IOUtils;
 
 /** Real replicas in one process, on real sockets and disks. Replica 0 is the preferred leader. */
 public final class TestCell implements AutoCloseable {
-    public static final RaftTuning SMALL = new RaftTuning(40_000, 1, Duration.ofHours(1), 16_000);
+    public static final RaftTuning SMALL =
+            new RaftTuning(40_000, 1, Duration.ofHours(1), 16_000).withHistorySegmentBytes(3000);
     static final RaftTuning PLAIN = new RaftTuning(32 << 20, 6, Duration.ofHours(1), 16 << 20);
 
     /** A round trip that leaves out the relays. */
@@ -62,6 +71,7 @@ public final class TestCell implements AutoCloseable {
     private final long delayMs;
     private ClusterConfig config;
     private int listed;
+    private NodeConfig.Standbys standbys;
     private final Map<Integer, Path> folders = new HashMap<>();
     private final int[] ports;
     private final Relay[][] relays;
@@ -78,6 +88,7 @@ public final class TestCell implements AutoCloseable {
     Position witnessed;
 
     Hearing hearing = Hearing.ENOUGH;
+    private NodeConfig.Archive archive;
 
     public TestCell(Path root, int size, RaftTuning tuning, long roundTripMs) throws IOException {
         this.root = root;
@@ -102,6 +113,64 @@ public final class TestCell implements AutoCloseable {
         listed = size;
         founders.removeIf(replica -> replica >= size);
         return this;
+    }
+
+    /** Makes all but the first {@code voters} standbys, which replace nobody until {@link #replaceAfter}. */
+    TestCell withVoters(int voters) {
+        foundedWith(voters).listAll();
+        List<String> names = IntStream.range(voters, listed)
+                .mapToObj(replica -> "r" + replica)
+                .toList();
+        standbys = new NodeConfig.Standbys(names, Map.of(), Integer.MAX_VALUE);
+        return this;
+    }
+
+    void replaceAfter(int seconds) {
+        standbys = new NodeConfig.Standbys(standbys.names(), standbys.regions(), seconds);
+        running.forEach((replica, up) -> up.readdress(config(replica)));
+    }
+
+    /** Call it before any replica starts. Below level 3 the history is in RocksDB's tables. */
+    public TestCell foundedAt(int featureLevel) {
+        config = config.foundedAt(featureLevel);
+        return this;
+    }
+
+    /** For the replicas that start from now on. */
+    public TestCell archivingIn(Path folder) throws IOException {
+        archive = new NodeConfig.Archive("file://" + Files.createDirectories(folder), null);
+        return this;
+    }
+
+    /** Decides PREFIX0, PREFIX1..., which are completed, cancelled and rejected in turn. */
+    public List<QueryRecord> settle(String prefix, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(number -> {
+                    String id = prefix + number;
+                    if (number % 3 < 2) {
+                        ask(new Request.Submit(Samples.query(id), 10_000));
+                    }
+                    return ask(number % 3 == 0 ? new Request.Complete(id, null) : new Request.Cancel(id));
+                })
+                .map(answer -> ((Answer.Recorded) answer).record())
+                .toList();
+    }
+
+    /** Asks once, and does not wait for the answer. */
+    public void raiseFeatureLevel() {
+        running.values().forEach(up -> up.request(new Request.RaiseFeatureLevel(FeatureLevel.LATEST), answer -> {}));
+    }
+
+    /** Whether its latest checkpoint has its whole history in segments. */
+    public boolean hasMigrated(int replica) {
+        try {
+            Checkpoint latest = new Checkpoints(DataFolder.existing(folder(replica))).latest();
+            return latest != null
+                    && !latest.sharedFiles().isEmpty()
+                    && latest.files().stream().noneMatch(file -> file.toString().endsWith(".sst"));
+        } catch (IOException replaced) {
+            return false;
+        }
     }
 
     void listAll() {
@@ -169,15 +238,17 @@ public final class TestCell implements AutoCloseable {
                         null))
                 .toList();
         return new NodeConfig(
-                "r" + replica,
-                NodeConfig.Role.REPLICA,
-                "s" + replica,
-                "eu",
-                folder(replica).toString(),
-                new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:1", "127.0.0.1:" + ports[replica]),
-                config,
-                peers,
-                security.get(replica));
+                        "r" + replica,
+                        NodeConfig.Role.REPLICA,
+                        "s" + replica,
+                        "eu",
+                        folder(replica).toString(),
+                        new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:1", "127.0.0.1:" + ports[replica]),
+                        config,
+                        peers,
+                        security.get(replica))
+                .withArchive(archive)
+                .withStandbys(standbys);
     }
 
     public Path folder(int replica) {
@@ -376,17 +447,31 @@ public final class TestCell implements AutoCloseable {
         }
     }
 
-    /** Waits until every running replica has caught up and has the leader's history. */
+    /** Waits until every running replica has caught up, and all but the standbys have the leader's history. */
     public void awaitAgreement() {
         long seq = ((Answer.Synced) ask(new Request.Sync())).seq();
+        List<Replica> voters = standbys == null ? List.copyOf(running.values()) : await(this::findRunningVoters);
         for (Replica replica : running.values()) {
-            awaitTrue(() -> replica.obstacle() == null && history(replica).size() >= seq);
+            awaitTrue(() -> replica.obstacle() == null
+                    && (!voters.contains(replica) || history(replica).size() >= seq));
         }
-        assertThat(running.values().stream()
+        assertThat(voters.stream()
                         .map(TestCell::history)
                         .map(events -> events.subList(0, (int) seq))
                         .distinct())
                 .hasSize(1);
+    }
+
+    /** The leader says who they are, so that a voter cannot excuse itself. Empty while nobody leads. */
+    private Optional<List<Replica>> findRunningVoters() {
+        return findLeader()
+                .map(leader -> get(leader).replicas())
+                .filter(views -> !views.isEmpty())
+                .map(views -> running.keySet().stream()
+                        .filter(replica -> views.stream()
+                                .noneMatch(view -> view.standby() && view.name().equals("r" + replica)))
+                        .map(this::get)
+                        .toList());
     }
 
     static List<Event> history(Replica replica) {
@@ -407,7 +492,7 @@ public final class TestCell implements AutoCloseable {
         }
     }
 
-    static void awaitTrue(BooleanSupplier condition) {
+    public static void awaitTrue(BooleanSupplier condition) {
         await(() -> Optional.of(true).filter(met -> condition.getAsBoolean()));
     }
 

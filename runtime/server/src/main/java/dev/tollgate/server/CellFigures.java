@@ -4,14 +4,21 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.model.Estate;
+<<<<<<< HEAD
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
+||||||| constructed merge base
+=======
+import dev.tollgate.model.Resource;
+>>>>>>> 55539368
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
+import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -26,11 +33,14 @@ import org.jspecify.annotations.Nullable;
 final class CellFigures {
     private static final long TIMEOUT_MS = 1000;
 
+    /** Each has up to seven series, and an estate may have tens of thousands. */
+    private static final int MOST_QUOTAS = 1000;
+
     private final Estate estate;
     private final CellReport report;
     private final Labels cell;
 
-    private CellFigures(Estate estate, CellReport report) {
+    CellFigures(Estate estate, CellReport report) {
         this.estate = estate;
         this.report = report;
         cell = Labels.of("cell", estate.cells().get(report.cell()).name());
@@ -50,18 +60,17 @@ final class CellFigures {
                         : CompletableFuture.completedFuture(List.of()));
     }
 
-    private List<MetricSnapshot> all() {
+    List<MetricSnapshot> all() {
         int known = Math.min(estate.resourceCount(), report.reserved().length);
+        BitSet leftOut = leastUsedQuotas(known);
         int[] owned = IntStream.of(estate.ownedBy(report.cell()))
-                .filter(index -> index < known && estate.isOpen(index) && !estate.isLifted(index))
+                .filter(index ->
+                        index < known && !leftOut.get(index) && estate.isOpen(index) && !estate.isLifted(index))
                 .toArray();
         // Queries that began before a move stay on the resource's closed index.
         Map<String, Long> held = new TreeMap<>();
         for (int index = 0; index < known; index++) {
-            boolean usable = estate.isOpen(index)
-                    && !estate.isLifted(index)
-                    && (estate.resource(index).owner() == report.cell() || report.borrowed()[index] > 0);
-            if (usable || report.reserved()[index] > 0) {
+            if (concernsCell(index) && !leftOut.get(estate.successor(index))) {
                 held.merge(estate.resource(estate.successor(index)).name(), report.reserved()[index], Long::sum);
             }
         }
@@ -69,12 +78,17 @@ final class CellFigures {
                 ofCell("events", "Events in the cell's history", report.tally().events()),
                 ofCell("live_queries", "Admitted queries whose lease is held", report.live()),
                 ofCell("waiting_queries", "Queries that have no decision yet", report.waiting()),
+                ofCell(
+                        "quotas_left_out",
+                        "Quotas that have no series, since there are too many",
+                        leftOut.cardinality()),
                 gauge(
                         "cell_date_doubt_seconds",
                         "From the earliest date that it may be to the latest",
                         Stream.of(point(dateDoubtS(), cell))),
                 ofResources("capacity", "Healthy millicores or kbit/s", owned, index -> report.capacity()[index]),
                 ofResources("configured", "Millicores or kbit/s, healthy or not", owned, this::configured),
+                ofResources("held", "What is kept free for a waiting query", owned, index -> report.held()[index]),
                 ofResources("price", "The owner's present price", owned, index -> report.price()[index]),
                 ofResources("reachable", "0 if its probes go unanswered", owned, i -> report.reachable()[i] ? 1 : 0),
                 gauge(
@@ -86,9 +100,26 @@ final class CellFigures {
                         "resource_lent",
                         "What the owner counts as out on loan",
                         report.loans().stream()
+                                .filter(loan -> !leftOut.get(estate.resourceIndex(loan.resource())))
                                 .map(loan -> point(
                                         (double) loan.amount(),
                                         cell.add("resource", loan.resource()).add("borrower", loan.borrower())))));
+    }
+
+    private boolean concernsCell(int index) {
+        return report.reserved()[index] > 0
+                || (estate.isOpen(index)
+                        && !estate.isLifted(index)
+                        && (estate.resource(index).owner() == report.cell() || report.borrowed()[index] > 0));
+    }
+
+    private BitSet leastUsedQuotas(int known) {
+        return IntStream.range(0, known)
+                .filter(index -> estate.resource(index).kind() == Resource.Kind.QUOTA && concernsCell(index))
+                .boxed()
+                .sorted(Comparator.comparingDouble(index -> -report.reserved()[index] / Math.max(1, configured(index))))
+                .skip(MOST_QUOTAS)
+                .collect(BitSet::new, BitSet::set, BitSet::or);
     }
 
     private double dateDoubtS() {
@@ -119,11 +150,11 @@ final class CellFigures {
                                 cell.add("resource", estate.resource(index).name()))));
     }
 
-    private static GaugeDataPointSnapshot point(double value, Labels labels) {
+    static GaugeDataPointSnapshot point(double value, Labels labels) {
         return GaugeDataPointSnapshot.builder().value(value).labels(labels).build();
     }
 
-    private static MetricSnapshot gauge(String name, String help, Stream<GaugeDataPointSnapshot> points) {
+    static MetricSnapshot gauge(String name, String help, Stream<GaugeDataPointSnapshot> points) {
         GaugeSnapshot.Builder gauge =
                 GaugeSnapshot.builder().name("tollgate_" + name).help(help);
         points.forEach(gauge::dataPoint);

@@ -7,16 +7,23 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.usage.Usage;
+import dev.tollgate.model.ArchivedCell;
+import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.Replica;
+import dev.tollgate.replica.archive.ArchiveHealth;
+import dev.tollgate.replica.archive.EarlierGenerations;
+import dev.tollgate.replica.raft.Duty;
 import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.store.HistorySize;
 import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.routing.Envelope;
+import dev.tollgate.server.routing.HistoryReader;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.server.usage.UsageIndex;
@@ -26,8 +33,10 @@ import dev.tollgate.transport.NodeConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +46,12 @@ public final class DurableReplica implements LocalReplica {
 
     private final Replica replica;
     private final UsageIndex usage;
+    private final Path dataDir;
+    private final Map<ArchivedCell, Restored> restored = new ConcurrentHashMap<>();
 
     private DurableReplica(NodeConfig config, Replica replica) {
         this.replica = replica;
+<<<<<<< HEAD
         usage = new UsageIndex(
                 Path.of(requireNonNull(config.dataDir()), "usage"),
                 replica::events,
@@ -48,6 +60,18 @@ public final class DurableReplica implements LocalReplica {
                 UsageIndex.BLOCK_SIZE);
         replica.onHistoryReplaced(usage::forget);
         usage.start(() -> replica.obstacle() == null && replica.ledger() != null);
+||||||| constructed merge base
+        usage = new UsageIndex(
+                Path.of(requireNonNull(config.dataDir()), "usage"),
+                replica::events,
+                replica::find,
+                UsageIndex.BLOCK_SIZE);
+        usage.start(() -> replica.obstacle() == null);
+=======
+        dataDir = Path.of(requireNonNull(config.dataDir()));
+        usage = new UsageIndex(dataDir.resolve("usage"), replica::events, replica::find, UsageIndex.BLOCK_SIZE);
+        usage.start(() -> replica.obstacle() == null);
+>>>>>>> 55539368
     }
 
     /** {@code configFolder} is where a founding ticket would be. */
@@ -79,6 +103,26 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
+    public boolean isReplaced() {
+        return replica.isReplaced();
+    }
+
+    @Override
+    public Duty duty() {
+        return replica.duty();
+    }
+
+    @Override
+    public List<ReplicaView> replicas() {
+        return replica.replicas();
+    }
+
+    @Override
+    public List<String> ailments() {
+        return replica.ailments();
+    }
+
+    @Override
     public boolean isDamaged() {
         return replica.isDamaged();
     }
@@ -89,12 +133,42 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
+<<<<<<< HEAD
     public List<DateCorrection> dateCorrections() {
         LedgerView view = replica.ledger();
         return view == null ? List.of() : view.dateCorrections();
     }
 
     @Override
+||||||| constructed merge base
+=======
+    public ArchiveHealth archiveHealth() {
+        return replica.archiveHealth();
+    }
+
+    @Override
+    public HistoryReader restored(ArchivedCell history) {
+        return restored.computeIfAbsent(history, first -> {
+            EarlierGenerations earlier = replica.earlierGenerations();
+            UsageIndex.Events events = (after, limit) -> earlier.events(history, after, limit);
+            Path folder = dataDir.resolve("usage-" + history.generation());
+            return new Restored(
+                    events, new UsageIndex(folder, events, id -> earlier.find(history, id), UsageIndex.BLOCK_SIZE));
+        });
+    }
+
+    @Override
+    public long unindexedRestoredEvents() {
+        return replica.earlierGenerations().unindexedEvents();
+    }
+
+    @Override
+    public HistorySize historySize() {
+        return replica.historySize();
+    }
+
+    @Override
+>>>>>>> 55539368
     public Usage.@Nullable Page usage(UsageRange range) {
         return usage.page(range, USAGE_PATIENCE);
     }
@@ -169,6 +243,19 @@ public final class DurableReplica implements LocalReplica {
     public void close() {
         replica.close();
         usage.close();
+        restored.values().forEach(history -> history.sums.close());
+    }
+
+    private record Restored(UsageIndex.Events history, UsageIndex sums) implements HistoryReader {
+        @Override
+        public List<Event> events(long after, int limit) {
+            return history.read(after, limit);
+        }
+
+        @Override
+        public Usage.@Nullable Page usage(UsageRange range) {
+            return sums.page(range, USAGE_PATIENCE);
+        }
     }
 
     private record Through(Switchboard switchboard) implements Replica.Network {

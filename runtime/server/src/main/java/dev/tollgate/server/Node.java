@@ -2,10 +2,12 @@ package dev.tollgate.server;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;
+import dev.tollgate.replica.raft.Duty;
 import dev.tollgate.server.http.Authenticator;
 import dev.tollgate.server.http.HttpFront;
 import dev.tollgate.server.http.Metrics;
@@ -14,6 +16,10 @@ import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Sightings;
 import dev.tollgate.server.routing.Switchboard;
+import dev.tollgate.server.spare.AgentSpare;
+import dev.tollgate.server.spare.SpareThread;
+import dev.tollgate.server.spare.Speeds;
+import dev.tollgate.spare.sites.SpareMessage;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.EventLoops;
@@ -33,9 +39,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +63,8 @@ public final class Node implements AutoCloseable {
     private final List<BooleanSupplier> staleFiles = new ArrayList<>();
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
+    private Supplier<List<ReplicaView>> replicaViews = List::of;
+
     private Node() {}
 
     /** Returns once it listens. {@code /health} says when it is ready. */
@@ -71,6 +81,11 @@ public final class Node implements AutoCloseable {
             node.close();
             throw fault;
         }
+    }
+
+    /** Its cell's replicas and standbys, or none unless this node leads that cell. */
+    public List<ReplicaView> replicas() {
+        return replicaViews.get();
     }
 
     /** Completes once the node is closed, or with the cause if it cannot go on. */
@@ -104,13 +119,19 @@ public final class Node implements AutoCloseable {
         switchboard.start();
         stopSteps.push(switchboard::stopReading);
         SiteHealth health = config.role() == NodeConfig.Role.AGENT ? watchWorkers(config, cluster, loops, tls) : null;
-        LocalReplica replica = takeRole(config, cluster, switchboard, replicas, health);
+        SpareThread spareThread = new SpareThread();
+        stopSteps.push(spareThread::close);
+        Speeds speeds = new Speeds(spareThread, cluster, switchboard);
+        AgentSpare siteSpare = health == null ? null : serveAsAgent(config, cluster, switchboard, spareThread, health);
+        routeSpare(switchboard, speeds, siteSpare);
+        LocalReplica replica = health == null ? serveAsReplica(config, cluster, switchboard, replicas) : null;
         if (replica != null) {
-            new Standby(loops.vertx(), config.name(), cluster, switchboard).probeFrom(0);
+            new WarmConnections(loops.vertx(), config.name(), cluster, switchboard).probeFrom(0);
         }
         new FeatureUpgrade(config, cluster, switchboard, replica).start(loops.vertx());
         file.follow(changed -> {
             Peers peers = new Peers(changed);
+            cluster.follow(changed);
             switchboard.usePeers(peers);
             if (tls != null) {
                 tls.expectCallers(peers.serving());
@@ -121,10 +142,16 @@ public final class Node implements AutoCloseable {
             if (health != null) {
                 health.follow(changed);
             }
+            if (siteSpare != null) {
+                siteSpare.follow(changed);
+            }
         });
-        Metrics metrics = new Metrics(() -> CellFigures.gather(cluster, replica));
+        Metrics metrics = new Metrics(() -> siteSpare == null
+                ? CellFigures.gather(cluster, replica)
+                : siteSpare.figures().thenApply(SpareFigures::of));
+        SpareFigures.register(metrics, speeds);
         addGauges(metrics, config, switchboard, replica, tls);
-        HttpFront front = new HttpFront(config, cluster, replica, gate, metrics);
+        HttpFront front = new HttpFront(config, cluster, replica, speeds, gate, metrics);
         front.listen(loops, Address.parse(config.listen().http()), tls);
         stopSteps.push(() -> {
             LOG.info("{} is stopping", config.name());
@@ -158,22 +185,44 @@ public final class Node implements AutoCloseable {
         return health;
     }
 
-    private @Nullable LocalReplica takeRole(
-            NodeConfig config,
-            ClusterRouter cluster,
-            Switchboard switchboard,
-            ReplicaStarter replicas,
-            @Nullable SiteHealth health)
+    private static AgentSpare serveAsAgent(
+            NodeConfig config, ClusterRouter cluster, Switchboard switchboard, SpareThread thread, SiteHealth health) {
+        AgentSpare spare = new AgentSpare(config, thread, switchboard, health::healthyMillicores, cluster::estate);
+        switchboard.serveAsAgent(health::healthyMillicores, spare::hear);
+        return spare;
+    }
+
+    private static void routeSpare(Switchboard switchboard, Speeds speeds, @Nullable AgentSpare site) {
+        switchboard.whenSpare((message, back) -> {
+            if (message instanceof SpareMessage.Offers offers) {
+                speeds.hear(offers);
+            } else if (site != null) {
+                site.hear(message, back);
+            }
+        });
+    }
+
+    private LocalReplica serveAsReplica(
+            NodeConfig config, ClusterRouter cluster, Switchboard switchboard, ReplicaStarter replicas)
             throws IOException {
+<<<<<<< HEAD
         if (health != null) {
             switchboard.serveAsAgent(health::count);
             return null;
         }
+||||||| constructed merge base
+        if (health != null) {
+            switchboard.serveAsAgent(health::healthyMillicores);
+            return null;
+        }
+=======
+>>>>>>> 55539368
         if (config.role() != NodeConfig.Role.REPLICA || config.cell() == null) {
             throw new InvalidInputException("role", "is not one that this command runs. Use replica or agent.");
         }
         LocalReplica replica = replicas.start(config, switchboard);
         stopSteps.push(replica::close);
+        replicaViews = replica::replicas;
         var unused = replica.stopped().exceptionally(cause -> {
             stopped.completeExceptionally(cause);
             return null;
@@ -228,11 +277,31 @@ public final class Node implements AutoCloseable {
         if (replica != null) {
             metrics.gauge(
                     "replica_leads", "1 at a cell's leader", () -> config.name().equals(replica.leader()) ? 1 : 0);
+            metrics.gauge("replica_votes", "1 at a voter", () -> replica.duty() == Duty.VOTER ? 1 : 0);
+            metrics.gauge("replica_stands_by", "1 at a standby", () -> replica.duty() == Duty.STANDBY ? 1 : 0);
             metrics.gauge("replica_damaged", "1 while a stored file is damaged", () -> replica.isDamaged() ? 1 : 0);
+            metrics.gauge(
+                    "replica_slow_disk",
+                    "1 while its disk is far slower than the other replicas'",
+                    () -> replica.ailments().contains(ReplicaView.SLOW_DISK) ? 1 : 0);
+            metrics.gauge(
+                    "replica_short_of_cpu",
+                    "1 while it waits far longer for a CPU than the other replicas",
+                    () -> replica.ailments().contains(ReplicaView.SHORT_OF_CPU) ? 1 : 0);
+            metrics.gauge(
+                    "replica_disk_full",
+                    "1 while its disk is down to the space kept for running queries",
+                    () -> replica.ailments().contains(ReplicaView.DISK_FULL) ? 1 : 0);
             File data = new File(requireNonNull(config.dataDir()));
             metrics.gauge("disk_free_bytes", "What the replica may still write", data::getUsableSpace);
             metrics.gauge("disk_total_bytes", "The size of the volume that holds its data", data::getTotalSpace);
             metrics.gauge("replica_caught_up", "1 once it may vote", () -> replica.obstacle() == null ? 1 : 0);
+            metrics.gauge(
+                    "restored_unindexed_events",
+                    "Events of earlier generations whose IDs are still being copied",
+                    replica::unindexedRestoredEvents);
+            HistoryGauges.addTo(metrics, replica::historySize);
+            Optional.ofNullable(replica.archiveHealth()).ifPresent(archive -> HistoryGauges.addTo(metrics, archive));
         }
         HeapShare leases = replica == null ? null : replica.heapShare();
         if (leases != null) {

@@ -78,6 +78,9 @@ class SecurityTest {
         for (String id : List.of("b:q@fra", "ab:q@fra", "a@fra", "q@fra", ":a:q@fra")) {
             assertThat(tenant.put("/v1/queries/" + id, query("")).status()).isEqualTo(403);
             assertThat(tenant.post("/v1/quote", query(id)).status()).isEqualTo(403);
+            assertThat(tenant.get("/v1/queries/" + id + "/speed").status()).isEqualTo(403);
+            assertThat(tenant.post("/v1/queries/" + id + "/speed", "").status()).isEqualTo(403);
+            assertThat(tenant.batch(op("speed", id)).statuses()).containsOnly(403);
             assertThat(tenant.batch(op("get", id), op("renew", id), op("complete", id), op("cancel", id))
                             .statuses())
                     .containsOnly(403);

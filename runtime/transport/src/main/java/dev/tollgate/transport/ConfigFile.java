@@ -33,7 +33,7 @@ public final class ConfigFile {
         return withPathsFrom(file.toAbsolutePath(), config);
     }
 
-    /** Follows the file's peers. A change to anything else is refused, since it needs a restart. */
+    /** Follows the file's peers and standbys. A change to anything else is refused, since it needs a restart. */
     public static Watched<NodeConfig> watch(Path file) throws IOException {
         NodeConfig[] first = new NodeConfig[1];
         return new Watched<>(List.of(file), () -> {
@@ -50,7 +50,10 @@ public final class ConfigFile {
     public static boolean needsRestart(NodeConfig running, NodeConfig changed) {
         // Only a replica is bound by its founding. Any other node merely starts from it.
         ClusterConfig founding = (changed.role() == Role.REPLICA ? changed : running).founding();
-        return !changed.withPeers(running.peers()).withFounding(founding).equals(running);
+        return !changed.withPeers(running.peers())
+                .withStandbys(running.standbys())
+                .withFounding(founding)
+                .equals(running);
     }
 
     private void check() {
@@ -138,6 +141,7 @@ public final class ConfigFile {
     private static NodeConfig withPathsFrom(Path file, NodeConfig config) {
         NodeConfig.Security security = config.security();
         NodeConfig.Relay relay = config.relay();
+        NodeConfig.Archive archive = config.archive();
         return new NodeConfig(
                 config.name(),
                 config.role(),
@@ -162,7 +166,11 @@ public final class ConfigFile {
                                         .toList(),
                                 relay.urls(),
                                 relay.scale(),
-                                relay.spareUpTo()));
+                                relay.spareUpTo()),
+                config.standbys(),
+                archive == null || archive.credentialsFile() == null
+                        ? archive
+                        : new NodeConfig.Archive(archive.url(), beside(file, archive.credentialsFile())));
     }
 
     private static String beside(Path file, String path) {

@@ -11,9 +11,11 @@ import org.jspecify.annotations.Nullable;
  * A folder that a site's relay serves.
  *
  * @param name by which readers ask for it. Copies at several sites have one name.
+ * @param path a local folder, or a prefix of a bucket as {@code s3://BUCKET/PREFIX?endpoint=URL&region=REGION}
  * @param allowedSites the only sites that its bytes may cross or reach, or null for any
  * @param tenants the only ones whose IDs may read it. Null stands for all, but only on loopback.
  * @param immutable the operator's word that no file in it is changed in place, or read before it is whole
+ * @param credentialsFile the keys to a bucket, on the relay's host
  */
 public record ExposedFolder(
         String name,
@@ -21,9 +23,20 @@ public record ExposedFolder(
         String path,
         @Nullable List<String> allowedSites,
         @Nullable List<String> tenants,
+<<<<<<< HEAD
         @Nullable Boolean immutable) {
     /** How an operator says that a folder is open to all. */
+||||||| constructed merge base
+        @Nullable Boolean immutable) {
+    /** How an operator says that a folder is open to all. A relay's own file then has null. */
+=======
+        @Nullable Boolean immutable,
+        @Nullable String credentialsFile) {
+    /** How an operator says that a folder is open to all. A relay's own file then has null. */
+>>>>>>> 55539368
     public static final List<String> ALL_TENANTS = List.of("*");
+
+    private static final String BUCKET = "s3://";
 
     public ExposedFolder {
         if (!Fields.present("name", name).matches("\\w[\\w.-]{0,199}")) {
@@ -33,10 +46,15 @@ public record ExposedFolder(
         if (Fields.present("path", path).isBlank()) {
             throw new InvalidInputException("path", "is empty. Name the folder.");
         }
-        if (path.matches("(?s)\\p{Alpha}[\\p{Alnum}+.-]*:/.*")) {
+        if (path.startsWith(BUCKET) != (credentialsFile != null)) {
+            throw new InvalidInputException(
+                    "credentials_file", "is required for a path that begins with s3://, and allowed for no other.");
+        }
+        if (!path.startsWith(BUCKET) && path.matches("(?s)\\p{Alpha}[\\p{Alnum}+.-]*:/.*")) {
             throw new InvalidInputException(
                     "path",
-                    "is the URL '" + path + "'. A relay reads only local folders. Mount it, and give that path.");
+                    "is the URL '" + path
+                            + "'. A relay reads only local folders, and buckets as s3://BUCKET/PREFIX?endpoint=URL&region=REGION.");
         }
         if (allowedSites != null
                 && !Fields.noNulls("allowed_sites", allowedSites).contains(site)) {
@@ -55,7 +73,15 @@ public record ExposedFolder(
             String path,
             @Nullable List<String> allowedSites,
             @Nullable List<String> tenants) {
-        this(name, site, path, allowedSites, tenants, null);
+        this(name, site, path, allowedSites, tenants, null, null);
+    }
+
+    public boolean liesInABucket() {
+        return path.startsWith(BUCKET);
+    }
+
+    public ExposedFolder openToAll() {
+        return new ExposedFolder(name, site, path, allowedSites, null, immutable, credentialsFile);
     }
 
     public boolean limitsTenants() {
@@ -68,6 +94,17 @@ public record ExposedFolder(
 
     /** A relative path starts from the folder of the file that gave it. It stays text, which no locale can refuse. */
     public ExposedFolder givenIn(Path file) {
+        return new ExposedFolder(
+                name,
+                site,
+                liesInABucket() ? path : absolute(path, file),
+                allowedSites,
+                tenants,
+                immutable,
+                credentialsFile == null ? null : absolute(credentialsFile, file));
+    }
+
+    private static String absolute(String path, Path file) {
         String absolute = path.startsWith("/") ? path : file.toAbsolutePath().resolveSibling("") + "/" + path;
         Deque<String> names = new ArrayDeque<>();
         for (String step : absolute.split("/", -1)) {
@@ -77,6 +114,6 @@ public record ExposedFolder(
                 names.add(step);
             }
         }
-        return new ExposedFolder(name, site, "/" + String.join("/", names), allowedSites, tenants, immutable);
+        return "/" + String.join("/", names);
     }
 }

@@ -28,7 +28,8 @@ public final class Mesh<T> {
     private enum Lane {
         ORDINARY,
         EXPRESS,
-        BULK
+        BULK,
+        SPARE
     }
 
     private record Line(String address, Lane lane) {}
@@ -89,6 +90,11 @@ public final class Mesh<T> {
     /** A third, for large messages that nothing urgent may wait behind. */
     public Connection<T> bulkTo(String address) {
         return on(new Line(address, Lane.BULK));
+    }
+
+    /** A fourth, for claims on spare. They may be large, and are worthless after a wait behind a report. */
+    public Connection<T> spareTo(String address) {
+        return on(new Line(address, Lane.SPARE));
     }
 
     private Connection<T> on(Line line) {

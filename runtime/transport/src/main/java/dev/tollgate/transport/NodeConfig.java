@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param peers the other nodes, at the addresses by which this node reaches them
  * @param security null only if every address is on loopback
  * @param relay set for a relay alone
+ * @param standbys set at the replicas of a cell that has some
+ * @param archive set at the replicas of a cell that has one
  */
 public record NodeConfig(
         String name,
@@ -26,7 +29,9 @@ public record NodeConfig(
         ClusterConfig founding,
         List<Peer> peers,
         @Nullable Security security,
-        @Nullable Relay relay) {
+        @Nullable Relay relay,
+        @Nullable Standbys standbys,
+        @Nullable Archive archive) {
 
     public NodeConfig(
             String name,
@@ -38,15 +43,27 @@ public record NodeConfig(
             ClusterConfig founding,
             List<Peer> peers,
             @Nullable Security security) {
-        this(name, role, site, cell, dataDir, listen, founding, peers, security, null);
+        this(name, role, site, cell, dataDir, listen, founding, peers, security, null, null, null);
     }
 
     public NodeConfig withPeers(List<Peer> others) {
-        return new NodeConfig(name, role, site, cell, dataDir, listen, founding, others, security, relay);
+        return new NodeConfig(
+                name, role, site, cell, dataDir, listen, founding, others, security, relay, standbys, archive);
+    }
+
+    public NodeConfig withStandbys(@Nullable Standbys named) {
+        return new NodeConfig(
+                name, role, site, cell, dataDir, listen, founding, peers, security, relay, named, archive);
+    }
+
+    public NodeConfig withArchive(@Nullable Archive store) {
+        return new NodeConfig(
+                name, role, site, cell, dataDir, listen, founding, peers, security, relay, standbys, store);
     }
 
     NodeConfig withFounding(ClusterConfig other) {
-        return new NodeConfig(name, role, site, cell, dataDir, listen, other, peers, security, relay);
+        return new NodeConfig(
+                name, role, site, cell, dataDir, listen, other, peers, security, relay, standbys, archive);
     }
 
     /** What a process does. */
@@ -140,6 +157,37 @@ public record NodeConfig(
                 throw new InvalidInputException(
                         "spare_up_to", "is " + share + ". Give a share of a link, from 0 to 1.");
             }
+        }
+    }
+
+    /**
+     * The replicas of this node's cell that begin without a vote. The cell's log says who votes later on.
+     *
+     * @param regions of the sites of all the cell's replicas, which the founding topology may lack
+     * @param replaceAfterS how long a voter must have been dead before a standby takes its place
+     */
+    public record Standbys(List<String> names, Map<String, String> regions, int replaceAfterS) {
+        public static final int DEFAULT_REPLACE_AFTER_S = 300;
+        public static final Standbys NONE = new Standbys(List.of(), Map.of(), DEFAULT_REPLACE_AFTER_S);
+
+        public Standbys {
+            Fields.noNulls("names", names);
+            Fields.present("regions", regions);
+            if (replaceAfterS < 1) {
+                throw new InvalidInputException("replace_after_s", "is " + replaceAfterS + ". Give 1 or more.");
+            }
+        }
+    }
+
+    /**
+     * Where the cell's history is archived.
+     *
+     * @param url {@code s3://BUCKET/PREFIX?endpoint=URL&region=REGION} or {@code file:///FOLDER}
+     * @param credentialsFile for S3, in the format of {@code ~/.aws/credentials}
+     */
+    public record Archive(String url, @Nullable String credentialsFile) {
+        public Archive {
+            Fields.present("url", url);
         }
     }
 

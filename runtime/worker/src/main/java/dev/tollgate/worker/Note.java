@@ -46,6 +46,9 @@ public sealed interface Note {
     /** From the driver, after a renewal of the lease. */
     record Extend(String job, long deadlineMs) implements Note {}
 
+    /** From the driver: the speed that the query has been given. It holds while the driver is heard from. */
+    record Pace(String job, double speed) implements Note {}
+
     /** From the driver: the query is over, for whatever reason. */
     record Stop(String job) implements Note {}
 

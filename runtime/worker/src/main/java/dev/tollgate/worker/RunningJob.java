@@ -13,16 +13,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A job on its worker: the streams that it sends and receives, and how far its tasks have got. */
 final class RunningJob {
+    /** Two of the driver's greetings. After that it may be paused, and not know that its spare was taken back. */
+    private static final long DRIVER_SILENT_MS = 1000;
+
     private record Work(Job.Task task, @Nullable Source output) {}
 
     private final Job job;
     private final DriverLink driver;
     private final Forwarder forwarder;
-    private final long startMs = Monotonic.millis();
+    private final double floor;
     private final List<Source> reads = new ArrayList<>();
     private final List<Work> works = new ArrayList<>();
     private final Map<Integer, Digest.Running> received = new HashMap<>();
@@ -30,7 +34,12 @@ final class RunningJob {
     private final List<Body> bodies = new ArrayList<>();
     private final Promise<Void> stopped = Promise.promise();
     private long deadlineMs;
-    private long advancedAtMs = startMs;
+    private long advancedAtMs = Monotonic.millis();
+    private long driverHeardAtMs = advancedAtMs;
+    private double speed;
+    /** What its speeds add up to, which is how far its streams may have got. */
+    private double allowedS;
+
     private double computedS;
     private boolean worked;
     private boolean over;
@@ -40,6 +49,8 @@ final class RunningJob {
         this.deadlineMs = deadlineMs;
         this.driver = driver;
         this.forwarder = forwarder;
+        floor = Objects.requireNonNullElse(job.floor(), 1.0);
+        speed = floor;
     }
 
     void begin() {
@@ -71,18 +82,34 @@ final class RunningJob {
         return !over;
     }
 
-    long millicoresWanted() {
-        return computedS >= job.runsS()
-                ? 0
-                : job.tasks().stream().mapToLong(Job.Task::millicores).sum();
+    double millicoresAtFloor() {
+        return floor * millicores();
     }
 
-    /** {@code speed} is the fraction of their cores that the tasks have had since the last call. */
-    void advance(double speed) {
+    double millicoresAboveFloor() {
+        return (speed() - floor) * millicores();
+    }
+
+    void heardFrom(Connection<Note> caller) {
+        if (caller.equals(driver)) {
+            driverHeardAtMs = Monotonic.millis();
+        }
+    }
+
+    /** The time until now counts at the old speed. */
+    void pace(double given, double floorsServed, double spareServed) {
+        advance(floorsServed, spareServed);
+        speed = Math.max(floor, Math.min(1, given));
+    }
+
+    /** The arguments are the fractions of their floors, and of the rest, that tasks have had since the last call. */
+    void advance(double floorsServed, double spareServed) {
         long now = Monotonic.millis();
-        computedS += speed * (now - advancedAtMs) / 1e3;
+        double passedS = (now - advancedAtMs) / 1e3;
+        computedS += passedS * (floor * floorsServed + (speed() - floor) * spareServed);
+        allowedS += passedS * speed();
         advancedAtMs = now;
-        double due = (now - startMs) / 1e3 / job.durationS();
+        double due = allowedS / job.durationS();
         reads.forEach(read -> read.release(due));
         double computed = computedS >= job.runsS() ? 1 : computedS / job.runsS();
         boolean done = true;
@@ -111,6 +138,16 @@ final class RunningJob {
         bodies.clear();
         open.forEach(Body::close);
         sources.values().forEach(Source::stop);
+    }
+
+    private double speed() {
+        return Monotonic.millis() - driverHeardAtMs > DRIVER_SILENT_MS ? floor : speed;
+    }
+
+    private long millicores() {
+        return computedS >= job.runsS()
+                ? 0
+                : job.tasks().stream().mapToLong(Job.Task::millicores).sum();
     }
 
     private String path(Job.Stream stream) {

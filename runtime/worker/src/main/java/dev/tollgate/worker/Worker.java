@@ -128,7 +128,14 @@ public final class Worker implements AutoCloseable {
             millicores = call.millicores();
         }
         if (note instanceof Note.RollCall || note instanceof Note.Hello) {
+<<<<<<< HEAD
             from.send(new Note.Heartbeat(Monotonic.millis(), millicores, processId));
+||||||| constructed merge base
+            from.send(new Note.Heartbeat(Monotonic.millis(), millicores));
+=======
+            workshop.heardFrom(from);
+            from.send(new Note.Heartbeat(Monotonic.millis(), millicores));
+>>>>>>> 55539368
         } else if (note instanceof Note.Start start) {
             workshop.start(
                     start.job(),
@@ -139,6 +146,8 @@ public final class Worker implements AutoCloseable {
             workshop.rejoin(rejoin, from, forwarder);
         } else if (note instanceof Note.Extend extend) {
             workshop.extend(extend.job(), extend.deadlineMs());
+        } else if (note instanceof Note.Pace pace) {
+            workshop.pace(pace.job(), pace.speed());
         } else if (note instanceof Note.Stop stop) {
             workshop.stop(stop.job());
         }

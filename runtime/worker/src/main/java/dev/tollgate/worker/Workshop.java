@@ -17,7 +17,7 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A worker's jobs. If they want more cores than it stands for, all of them slow down alike. */
+/** A worker's jobs. If they want more cores than it stands for, floors come first, and the rest slow down alike. */
 final class Workshop implements Origin {
     /** A read can overtake the order that announces its stream. */
     private static final long EARLY_STREAM_MS = 5000;
@@ -31,6 +31,8 @@ final class Workshop implements Origin {
 
     private final Map<String, RunningJob> jobs = new HashMap<>();
     private final List<Early> early = new ArrayList<>();
+    private double floorsServed = 1;
+    private double spareServed = 1;
 
     void start(Job job, long deadlineMs, DriverLink driver, Forwarder forwarder) {
         RunningJob running = new RunningJob(job, deadlineMs, driver, forwarder);
@@ -60,6 +62,17 @@ final class Workshop implements Origin {
         }
     }
 
+    void heardFrom(Connection<Note> caller) {
+        jobs.values().forEach(job -> job.heardFrom(caller));
+    }
+
+    void pace(String job, double speed) {
+        RunningJob running = jobs.get(job);
+        if (running != null && running.mayRun()) {
+            running.pace(speed, floorsServed, spareServed);
+        }
+    }
+
     void stop(String job) {
         RunningJob running = jobs.remove(job);
         if (running != null) {
@@ -79,10 +92,19 @@ final class Workshop implements Origin {
     void advance(long millicores) {
         jobs.values().removeIf(job -> !job.mayRun());
         early.removeIf(Workshop::gaveUp);
-        long wanted =
-                jobs.values().stream().mapToLong(RunningJob::millicoresWanted).sum();
-        double speed = wanted <= millicores ? 1 : (double) millicores / wanted;
-        jobs.values().forEach(job -> job.advance(speed));
+        double floors = jobs.values().stream()
+                .mapToDouble(RunningJob::millicoresAtFloor)
+                .sum();
+        double spare = jobs.values().stream()
+                .mapToDouble(RunningJob::millicoresAboveFloor)
+                .sum();
+        floorsServed = served(floors, (double) millicores);
+        spareServed = served(spare, Math.max(0, millicores - floors));
+        jobs.values().forEach(job -> job.advance(floorsServed, spareServed));
+    }
+
+    private static double served(double wanted, double available) {
+        return wanted <= available ? 1 : available / wanted;
     }
 
     private boolean handOver(Early asked) {

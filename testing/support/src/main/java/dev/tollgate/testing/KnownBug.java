@@ -16,6 +16,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Tag("known-bug")
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-    /** The ID in the name of the bug's file in {@code journal/}. */
+    /** The ID in the name of the bug's file in {@code journal/bugs/}. */
     String value();
 }

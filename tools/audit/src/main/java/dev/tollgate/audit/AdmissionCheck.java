@@ -47,9 +47,22 @@ final class AdmissionCheck {
                 .collect(Collectors.groupingBy(Fact.Seen::clock))
                 .forEach((clock, seen) -> {
                     View view = new View(clock, seen, dossier, decided, grant);
+<<<<<<< HEAD
                     view.entitle(endedUnseen || view.elsewhere(Fact.Seen::asksToEnd));
                     if (seen.stream().anyMatch(one -> one.resumed() != null)) {
                         new HandoverCheck(findings, dossier, grant.submitter(), clock).check();
+||||||| constructed merge base
+                    boolean endedElsewhere = view.elsewhere(Fact.Seen::asksToEnd);
+                    view.entitle(endedUnseen || endedElsewhere);
+                    if (!endedElsewhere) {
+                        view.checkResumes();
+=======
+                    boolean endedElsewhere = view.elsewhere(Fact.Seen::asksToEnd);
+                    view.entitle(endedUnseen || endedElsewhere);
+                    view.markRun();
+                    if (!endedElsewhere) {
+                        view.checkResumes();
+>>>>>>> 55539368
                     }
                     if (!view.elsewhere(other -> other.op() == Op.SUBMIT)
                             && view.earliest(Op.SUBMIT).isPresent()) {
@@ -108,18 +121,34 @@ final class AdmissionCheck {
             }
         }
 
-        /** A renewal that got no answer may arrive at any later time, so each one allows a whole lease more. */
+        /**
+         * An archive may lack the release, so there only replies show how long the lease was held. The new generation
+         * shows it as held during the restore's wait too, but promises no time.
+         */
         void markNeglect() {
+            long heldUs = lastSent(Fact.Seen::showsHeld);
+            if (dossier.release != null) {
+                markNeglect(heldUs, 0);
+            } else if (dossier.restore == null) {
+                markNeglect(Long.MAX_VALUE, 0);
+            } else {
+                long promisedUs = lastSent(one -> one.showsHeld() && one.remainingUs() > 0);
+                markNeglect(promisedUs, 0);
+                if (heldUs > promisedUs) {
+                    markNeglect(heldUs, Audit.expiryAllowanceS((double) dossier.restore.leasesEndInS()));
+                }
+            }
+        }
+
+        /** A renewal that got no answer may arrive at any later time, so each one allows a whole lease more. */
+        private void markNeglect(long heldUs, double waitS) {
             long renewedUs = times(one -> one.op() == Op.RENEW || one.op() == Op.SUBMIT, Fact.Seen::answeredUs)
                     .max()
                     .orElseThrow();
-            long heldUs = dossier.release == null
-                    ? Long.MAX_VALUE
-                    : times(Fact.Seen::showsHeld, Fact.Seen::sentUs).max().orElse(renewedUs);
             long lostRenewals = times(one -> one.op() == Op.RENEW && !one.hasRecord(), Fact.Seen::sentUs)
                     .count();
             if (heldUs > renewedUs) {
-                double allowedS = Audit.expiryAllowanceS(grant.leaseS()) * (1 + lostRenewals);
+                double allowedS = Audit.expiryAllowanceS(grant.leaseS()) * (1 + lostRenewals) + waitS;
                 timelines.add(new Timelines.Mark(
                         clock,
                         decided.cell(),
@@ -132,6 +161,21 @@ final class AdmissionCheck {
             }
         }
 
+        /** Lease time stands still while a cell is down, so max_run_s gets the same allowance as an expiry. */
+        void markRun() {
+            if (grant.maxRunS() != null && seen.stream().anyMatch(Fact.Seen::showsHeld)) {
+                timelines.add(new Timelines.Mark(
+                        clock,
+                        decided.cell(),
+                        Timelines.Kind.RUNNING,
+                        dossier.id,
+                        decided.seq(),
+                        times(Fact.Seen::showsHeld, Fact.Seen::answeredUs).min().orElseThrow(),
+                        times(Fact.Seen::showsHeld, Fact.Seen::sentUs).max().orElseThrow(),
+                        Audit.expiryAllowanceS(grant.maxRunS())));
+            }
+        }
+
         OptionalLong earliest(Op op) {
             return times(one -> one.op() == op, Fact.Seen::sentUs).min();
         }
@@ -139,6 +183,10 @@ final class AdmissionCheck {
         boolean elsewhere(Predicate<Fact.Seen> which) {
             return seen.size() < dossier.exchanges.size()
                     && dossier.exchanges.stream().anyMatch(one -> !one.clock().equals(clock) && which.test(one));
+        }
+
+        private long lastSent(Predicate<Fact.Seen> which) {
+            return times(which, Fact.Seen::sentUs).max().orElse(Long.MIN_VALUE);
         }
 
         private LongStream times(Predicate<Fact.Seen> which, ToLongFunction<Fact.Seen> time) {

@@ -1,9 +1,12 @@
 package dev.tollgate.audit;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.Ownership;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -35,6 +38,7 @@ public final class Audit implements AutoCloseable {
     private long admissions;
     private long expired;
     private long stillHeld;
+    private long lostInRestores;
 
     /** Times of different clients are never compared. */
     public Audit() {
@@ -83,7 +87,15 @@ public final class Audit implements AutoCloseable {
             forEachDossier(false, this::tellReplaced);
         }
         forEachDossier(true, dossier -> {
-            if (histories.knowAllOf(dossier.id)) {
+            Ownership.Restore restore = histories.restoreOfHome(dossier.id).orElse(null);
+            dossier.restore = restore;
+            if (histories.knowAllOf(dossier.id) && restore != null && dossier.decisions.isEmpty()) {
+                lostInRestores += dossier.exchanges.stream().anyMatch(Fact.Seen::hasRecord) ? 1 : 0;
+                replies.checkUnarchived(
+                        dossier,
+                        requireNonNull(CellHistory.homeOf(estate, dossier.id)),
+                        restore.history().lastSeq());
+            } else if (histories.knowAllOf(dossier.id)) {
                 replies.check(dossier);
                 dossier.decisions.stream().limit(1).forEach(decided -> follow(dossier, decided, admitted));
             }
@@ -100,6 +112,7 @@ public final class Audit implements AutoCloseable {
                         expired,
                         stillHeld,
                         admitted.endedByOthers(),
+                        lostInRestores,
                         outages.size()),
                 histories.gaps());
     }
@@ -140,7 +153,7 @@ public final class Audit implements AutoCloseable {
         Fact.Grant grant = decided.grant();
         if (grant != null) {
             admissions++;
-            stillHeld += dossier.release == null ? 1 : 0;
+            stillHeld += dossier.release == null && dossier.restore == null ? 1 : 0;
             expired += dossier.release != null && dossier.release.cause() == Lease.State.EXPIRED ? 1 : 0;
             admitted.check(dossier, decided, grant);
         }

@@ -19,6 +19,7 @@ public record AuditReport(
      *
      * @param stillHeld admissions that the history has not released yet
      * @param endedByOthers admissions of the recorded clients that someone else completed or cancelled
+     * @param lostInRestores decisions that a client got, and that their cell had not archived when it was lost
      */
     public record Checked(
             long exchanges,
@@ -28,6 +29,7 @@ public record AuditReport(
             long expired,
             long stillHeld,
             long endedByOthers,
+            long lostInRestores,
             int outages) {}
 
     public boolean passed() {
@@ -48,6 +50,10 @@ public record AuditReport(
         if (checked.endedByOthers > 0) {
             lines.add(
                     "  %,d leases were ended by a client that is not in the record.".formatted(checked.endedByOthers));
+        }
+        if (checked.lostInRestores > 0) {
+            lines.add("  %,d decisions had not been archived, and were lost in a restore."
+                    .formatted(checked.lostInRestores));
         }
         gaps.forEach(gap -> lines.add("  INCOMPLETE: " + gap));
         return lines;

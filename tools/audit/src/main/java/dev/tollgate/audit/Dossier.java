@@ -1,5 +1,6 @@
 package dev.tollgate.audit;
 
+import dev.tollgate.model.Ownership;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,6 +11,9 @@ final class Dossier {
     final List<Fact.Decided> decisions = new ArrayList<>(1);
     final List<Fact.Seen> exchanges = new ArrayList<>(4);
     Fact.@Nullable Released release;
+
+    /** Set if its home has been restored from an archive, so that the history may lack its decision or its release. */
+    Ownership.@Nullable Restore restore;
 
     Dossier(String id) {
         this.id = id;

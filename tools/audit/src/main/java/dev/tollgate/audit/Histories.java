@@ -2,6 +2,7 @@ package dev.tollgate.audit;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.Ownership;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,7 +10,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads every cell's history, and checks that the two sides of each loan agree. */
@@ -37,10 +41,10 @@ final class Histories {
         cells.forEach((cell, history) ->
                 history.accounts.loans().forEach((key, loan) -> heard.add(new Heard(cell, key, loan))));
         cells.values().forEach(this::catchUp);
-        heard.forEach(this::checkAgreement);
         latest = estates().stream()
                 .max(Comparator.comparingLong(estate -> estate.charter().version()))
                 .orElse(null);
+        heard.forEach(this::checkAgreement);
     }
 
     /** Null if no history could be read. */
@@ -68,6 +72,24 @@ final class Histories {
     /** Whether the history of the ID's home was read to its end. */
     boolean knowAllOf(String id) {
         return whyUnread.isEmpty() || (latest != null && !whyUnread.containsKey(CellHistory.homeOf(latest, id)));
+    }
+
+    /** Empty unless the ID's home has been restored, and so may lack its last events. */
+    Optional<Ownership.Restore> restoreOfHome(String id) {
+        return restoreOf(latest == null ? null : CellHistory.homeOf(latest, id));
+    }
+
+    private OptionalLong lastArchived(String cell) {
+        return restoreOf(cell).stream()
+                .mapToLong(restore -> restore.history().lastSeq())
+                .findAny();
+    }
+
+    private Optional<Ownership.Restore> restoreOf(@Nullable String cell) {
+        return Stream.ofNullable(latest)
+                .flatMap(estate -> estate.restores().stream())
+                .filter(restore -> restore.history().cell().equals(cell))
+                .findAny();
     }
 
     /** The most that any version of the topology gave each resource. */
@@ -117,6 +139,7 @@ final class Histories {
         // An owner takes back a lapsed loan, or a fenced cell's, on its own word. The holders' records judge its
         // timing.
         if (whyUnread.containsKey(other)
+                || lastArchived(other).isPresent()
                 || (owns && loan.lapse() != null)
                 || (author == null && source.partial())
                 || (owns && hearer != null && hearer.accounts.hasFenced(other))) {

@@ -3,6 +3,7 @@ package dev.tollgate.audit;
 import dev.tollgate.audit.Timelines.Kind;
 import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Lease;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -24,16 +25,29 @@ final class ReplyCheck {
                     Promise.DURABILITY,
                     dossier.id + " has " + dossier.decisions.size() + " decisions in the histories");
         } else if (dossier.decisions.size() == 1) {
-            dossier.exchanges.forEach(seen -> check(seen, dossier.decisions.get(0), dossier.release));
+            dossier.exchanges.forEach(seen -> check(seen, dossier.decisions.get(0), dossier));
         } else if (dossier.exchanges.stream().anyMatch(Fact.Seen::hasRecord)) {
             findings.add(Promise.DURABILITY, dossier.id + " was answered, but no history holds its decision");
         }
     }
 
-    private void check(Fact.Seen seen, Fact.Decided decided, Fact.@Nullable Released release) {
-        if (seen.mayRun() && !(seen.showsHeld() && seen.remainingUs() > 0)) {
-            fault(Promise.CAPACITY, seen, "said may_run, but promised no time");
+    /** An ID that a restored cell's archive lacks. If it was decided at all, that was once, and after every archived event. */
+    void checkUnarchived(Dossier dossier, String cell, long lastSeq) {
+        List<Fact.Seen> answers =
+                dossier.exchanges.stream().filter(Fact.Seen::hasRecord).toList();
+        dossier.exchanges.forEach(this::checkByItself);
+        for (Fact.Seen seen : answers) {
+            if (seen.decision() != answers.get(0).decision()) {
+                fault(Promise.DURABILITY, seen, "got a second decision");
+            }
+            timelines.add(
+                    new Timelines.Mark(seen.clock(), cell, Kind.REACHED, seen.id(), lastSeq, seen.answeredUs(), 0, 0));
         }
+    }
+
+    private void check(Fact.Seen seen, Fact.Decided decided, Dossier dossier) {
+        Fact.Released release = dossier.release;
+        checkByItself(seen);
         if (seen.showsUndecided()) {
             mark(seen, decided, Kind.SHOWN_UNDECIDED, decided.seq(), seen.sentUs());
         } else if (seen.hasRecord() && seen.decision() != decided.decision()) {
@@ -48,8 +62,21 @@ final class ReplyCheck {
             } else if (seen.showsHeld()) {
                 checkHeld(seen, decided, grant, release);
             } else {
-                checkEnded(seen, decided, release);
+                checkEnded(seen, decided, dossier);
             }
+        }
+    }
+
+    /** What is wrong whatever the history holds, and so even where a restore has lost it. */
+    private void checkByItself(Fact.Seen seen) {
+        if (seen.mayRun() && !(seen.showsHeld() && seen.remainingUs() > 0)) {
+            fault(Promise.CAPACITY, seen, "said may_run, but promised no time");
+        }
+        if (seen.showsHeld() && seen.asksToEnd() && seen.speaksForAll()) {
+            fault(Promise.RELEASE, seen, "left the lease held");
+        }
+        if (seen.showsEnded() && seen.op() == Op.RENEW && seen.status() == 200) {
+            fault(Promise.RELEASE, seen, "succeeded although the lease had ended");
         }
     }
 
@@ -65,11 +92,11 @@ final class ReplyCheck {
     }
 
     private void checkHeld(Fact.Seen seen, Fact.Decided decided, Fact.Grant grant, Fact.@Nullable Released release) {
-        if (seen.asksToEnd() && seen.speaksForAll()) {
-            fault(Promise.RELEASE, seen, "left the lease held");
-        }
         if (seen.remainingUs() > grant.leaseS() * 1e6) {
             fault(Promise.RELEASE, seen, "was promised more than lease_s");
+        }
+        if (grant.maxRunS() != null && seen.remainingUs() > grant.maxRunS() * 1e6) {
+            fault(Promise.RELEASE, seen, "was promised more than max_run_s");
         }
         boolean prompt = seen.answeredUs() - seen.sentUs() < PROMPT_US;
         mark(seen, decided, prompt ? Kind.REACHED_PROMPTLY : Kind.REACHED, decided.seq(), seen.answeredUs());
@@ -81,13 +108,14 @@ final class ReplyCheck {
         }
     }
 
-    private void checkEnded(Fact.Seen seen, Fact.Decided decided, Fact.@Nullable Released release) {
+    private void checkEnded(Fact.Seen seen, Fact.Decided decided, Dossier dossier) {
+        Fact.Released release = dossier.release;
+        if (release == null && dossier.restore != null) {
+            return; // It may have ended after the last upload.
+        }
         if (release == null || release.cause() != seen.state()) {
             fault(Promise.RELEASE, seen, "showed an ending that the history does not hold");
             return;
-        }
-        if (seen.op() == Op.RENEW && seen.status() == 200) {
-            fault(Promise.RELEASE, seen, "succeeded although the lease had ended");
         }
         mark(seen, decided, Kind.REACHED, release.seq(), seen.answeredUs());
     }

@@ -24,7 +24,9 @@ final class Timelines implements AutoCloseable {
         SHOWN_HELD,
         PROMISED,
         /** The admission has not been renewed since the time, and was still held at {@code untilUs}. */
-        UNRENEWED
+        UNRENEWED,
+        /** The admission has a {@code max_run_s}, and was held from the time to {@code untilUs}. */
+        RUNNING
     }
 
     record Mark(String clock, String cell, Kind kind, String id, long seq, long atUs, long untilUs, double allowedS) {
@@ -78,10 +80,11 @@ final class Timelines implements AutoCloseable {
     }
 
     private void check(Mark mark, Line line) {
-        if (mark.kind() == Kind.UNRENEWED) {
+        if (mark.kind() == Kind.UNRENEWED || mark.kind() == Kind.RUNNING) {
             long workedS = line.promptSeconds(Math.max(mark.atUs(), line.whenReached(mark.seq())), mark.untilUs());
             if (workedS > mark.allowedS()) {
-                findings.add(Promise.RELEASE, mark.id() + " is still held " + workedS + " s after its last renewal");
+                String since = mark.kind() == Kind.RUNNING ? "admission, past its max_run_s" : "last renewal";
+                findings.add(Promise.RELEASE, mark.id() + " is still held " + workedS + " s after its " + since);
             }
         } else if (line.reachedBefore(mark.atUs()) >= mark.seq()) {
             String event = "event " + mark.seq() + " of cell " + mark.cell();

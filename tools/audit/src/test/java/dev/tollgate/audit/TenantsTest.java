@@ -165,10 +165,58 @@ class TenantsTest {
         assertThat(story.violations()).containsExactly("1: a get of q@a said may_run, but promised no time");
     }
 
-    private void limit(TenantLimit tenant) {
+    @ParameterizedTest
+    @CsvSource({"5, , cores:finance", ", 2, running:finance"})
+    void aDepartmentsQuotaCountsAllItsTeams(Double cores, Integer running, String quota) throws IOException {
+        limit(TenantLimit.named("finance").maxCores(cores).maxRunning(running).build(), team("tax"), team("audit"));
+        story.event("east", seq -> new Event.Capacity(seq, Story.ANY_TIME, quota, cores == null ? running : 5000));
+        story.admit("east", Fixtures.query("one@a", "a", 3).withTenant("tax"), "a");
+        story.admit("east", Fixtures.query("two@a", "a", 2).withTenant("audit"), "a");
+        assertThat(story.violations()).isEmpty();
+
+        story.admit("east", Fixtures.query("three@a", "a", 1).withTenant("tax"), "a");
+        assertThat(story.violations()).singleElement().asString().contains(" of " + quota);
+    }
+
+    @Test
+    void aDepartmentsBudgetCountsAllItsTeams() throws IOException {
+        limit(TenantLimit.named("finance").maxDailyUsd(0.03).build(), team("tax"), team("audit"));
+        story.admit("east", Fixtures.query("one@a", "a", 0).withTenant("tax"), "b");
+        assertThat(story.violations()).isEmpty();
+
+        story.admit("east", Fixtures.query("two@a", "a", 0).withTenant("audit"), "b");
+        assertThat(story.violations()).singleElement().asString().contains("$0.04 was admitted on usd-day:finance");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"tax, 0", "outsider, 1"})
+    void onlyItsTeamsUseADepartmentsGuarantee(String tenant, int violations) throws IOException {
+        limit(TenantLimit.named("finance").guaranteedCores(Map.of("a", 4.0)).build(), team("tax"));
+        story.admit("batch@a", 6);
+        story.admit("east", Fixtures.query("own@a", "a", 3).withTenant(tenant), "a");
+        List.of("batch@a", "own@a").forEach(id -> story.held(Op.SUBMIT, id, 0, 10, 30));
+        assertThat(story.violations()).hasSize(violations);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4, 1, ", "1, 6, promised more than max_run_s", "40, 1, past its max_run_s"})
+    void noRenewalGetsPastMaxRunS(int renewals, int promisedS, String violation) throws IOException {
+        limit(TenantLimit.named("finance").maxRunS(5.0).build(), team("default"));
+        story.admit("q@a", 1);
+        for (int second = 0; second < renewals; second++) {
+            story.held(Op.RENEW, "q@a", 1000L * second, 1000L * second + 10, promisedS);
+        }
+        assertThat(story.violations()).hasSize(violation == null ? 0 : 1).allMatch(found -> found.contains(violation));
+    }
+
+    private static TenantLimit team(String name) {
+        return TenantLimit.named(name).parent("finance").build();
+    }
+
+    private void limit(TenantLimit... tenants) {
         Topology plain = Fixtures.topology(10);
         ClusterConfig config = ClusterConfig.found(
-                new Topology(plain.sites(), plain.links(), List.of(tenant)),
+                new Topology(plain.sites(), plain.links(), List.of(tenants)),
                 Fixtures.charter(10).cells());
         story.histories.values().forEach(history -> history.set(0, new Event.Amend(1, Story.ANY_TIME, config)));
     }

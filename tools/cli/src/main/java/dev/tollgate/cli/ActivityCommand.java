@@ -69,7 +69,11 @@ final class ActivityCommand extends ClientCommand {
                     use.tenant(),
                     "%,d".formatted(use.running()),
                     Wording.number(use.millicores() / 1e3),
-                    Wording.number(LongStream.of(use.meanMillicores()).max().orElse(0) / 1e3),
+                    LongStream.of(use.meanMillicores())
+                            .boxed()
+                            .max(Long::compare)
+                            .map(most -> Wording.number(most / 1e3))
+                            .orElse("-"),
                     Wording.number(use.kbps() / 1e6),
                     "%,d".formatted(use.admitted()),
                     "$" + Wording.number(use.usd()),

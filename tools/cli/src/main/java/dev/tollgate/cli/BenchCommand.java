@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.testbed.bench.Bench;
 import dev.tollgate.testbed.bench.BenchReport;
@@ -42,8 +43,10 @@ final class BenchCommand extends ClientCommand {
         for (Trial trial : rows.stream().map(settings::of).toList()) {
             BenchReport result = cluster.dir == null && cluster.urls == null
                     ? bench.run(trial, scratch)
-                    : bench.run(trial, new Venue(cluster.targets(), cluster.options()));
-            err().lines(result.load().lines());
+                    : bench.run(trial, new Venue(cluster.targets(), cluster.options(), localNodes()));
+            if (result.load() != null) {
+                err().lines(result.load().lines());
+            }
             out().line(result.line());
             results.add(result);
             if (report != null) {
@@ -51,5 +54,9 @@ final class BenchCommand extends ClientCommand {
             }
         }
         return results.stream().allMatch(result -> result.faults().isEmpty()) ? 0 : 1;
+    }
+
+    private List<ClusterFile.Node> localNodes() throws IOException {
+        return cluster.dir == null ? List.of() : ClusterFile.read(cluster.dir).serving();
     }
 }

@@ -3,7 +3,6 @@ package dev.tollgate.cli;
 import static dev.tollgate.client.BlockingClient.await;
 
 import dev.tollgate.client.TollgateClient;
-import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
@@ -14,20 +13,20 @@ import dev.tollgate.model.Require;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
-import dev.tollgate.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cell",
-        description = "Adds a cell to a running cluster, or moves sites and quotas to another cell.",
-        subcommands = {CellCommand.Add.class, CellCommand.Move.class})
+        description = "Adds a cell, moves sites and quotas to another, or restores a lost one from its archive.",
+        subcommands = {CellCommand.Add.class, CellCommand.Move.class, RestoreCommand.class})
 final class CellCommand {
     private CellCommand() {}
 
@@ -113,7 +112,7 @@ final class CellCommand {
             return new Assignment(create, allSites, allTenants, edited, leasesEndInS);
         }
 
-        private static List<String> preview(TopologyView view, Estate after, String name) {
+        static List<String> preview(TopologyView view, Estate after, String name) {
             Estate before = new Estate(view.charter());
             int cell = after.cellIndex(name);
             List<String> lines = new ArrayList<>();
@@ -157,19 +156,16 @@ final class CellCommand {
         @Nullable
         Path topology;
 
-        @Option(names = "--out", paramLabel = "FILE", description = "Where to write what 'configure --join' needs.")
-        @Nullable
-        Path file;
+        @Mixin
+        final NewReplicas replicas = new NewReplicas();
 
         @Override
         int execute() throws IOException, InterruptedException {
-            Path dir = cluster.dir;
-            boolean local = dir != null && LocalCluster.livesIn(dir);
-            if (file == null && !local && !dryRun) {
-                throw new InvalidInputException(
-                        "--out", "is required. The new cell's replicas are founded on that file.");
+            if (!dryRun) {
+                replicas.check(cluster);
             }
             TopologyView answer = give(name, true, topology == null ? null : EditedTopology.read(topology));
+<<<<<<< HEAD
             if (answer != null && file != null) {
                 Documents.replace(file, answer);
                 out().line("To start its replicas, run 'configure --join " + file + "', and take the steps.");
@@ -179,6 +175,20 @@ final class CellCommand {
                 running.join(answer);
                 running.start(err()::line);
                 out().line(name + " is up.");
+||||||| constructed merge base
+            if (answer != null && file != null) {
+                Documents.write(file, answer);
+                out().line("To start its replicas, run 'configure --join " + file + "', and take the steps.");
+            }
+            if (answer != null && dir != null && local) {
+                LocalCluster running = LocalCluster.open(dir);
+                running.join(answer);
+                running.start(err()::line);
+                out().line(name + " is up.");
+=======
+            if (answer != null) {
+                replicas.found(name, answer, this);
+>>>>>>> 55539368
             }
             return 0;
         }

@@ -76,8 +76,8 @@ abstract class ClientCommand implements Callable<Integer> {
     }
 
     void announceWait(boolean json, Query query) {
-        if (query.maxWaitS() > 0 && !json) {
-            err().line("Submitting " + query.id() + ", which may wait " + Wording.number(query.maxWaitS())
+        if (query.longestWaitS() > 0 && !json) {
+            err().line("Submitting " + query.id() + ", which may wait " + Wording.number(query.longestWaitS())
                     + " s for room...");
         }
     }

@@ -14,9 +14,14 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+<<<<<<< HEAD
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+||||||| constructed merge base
+=======
+import java.util.Map;
+>>>>>>> 55539368
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,6 +48,9 @@ final class ConfigureCommand implements Callable<Integer> {
     @Mixin
     private final ClusterShape shape = new ClusterShape();
 
+    @Mixin
+    private final ArchiveOptions archive = new ArchiveOptions();
+
     @Option(names = "--port", paramLabel = "P", description = "The first port on each host. Default: 7400.")
     private @Nullable Integer port;
 
@@ -62,13 +70,19 @@ final class ConfigureCommand implements Callable<Integer> {
                 new Kit.Order(
                         Documents.read(topology, Topology.class),
                         Documents.read(hosts, Hosts.class),
-                        new Founding(shape.cells, shape.replicas, shape.replicaSites()),
+                        new Founding(shape.cells, shape.replicas, shape.replicaSites(), shape.resilience()),
                         shape.workers,
                         port,
                         dataDir,
                         shape.exposure()),
                 join == null ? null : Documents.read(join, TopologyView.class),
+<<<<<<< HEAD
                 this::askTopology,
+||||||| constructed merge base
+=======
+                // The operator's own keys must not be copied to every host unasked.
+                archive.choice(Map.of()),
+>>>>>>> 55539368
                 this::print);
         return 0;
     }

@@ -1,8 +1,11 @@
 package dev.tollgate.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.testbed.execution.Driver;
 import dev.tollgate.testbed.execution.Floor;
+import dev.tollgate.testbed.load.Runner;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -16,8 +19,12 @@ final class Execution {
     @Option(names = "--let-all-in", description = "With --execute: runs every query, with no admission, to compare.")
     boolean letAllIn;
 
-    @Option(names = "--drain", paramLabel = "S", description = "With --execute: how long the last queries may run on.")
-    double drainS = 60;
+    @Option(
+            names = "--drain",
+            paramLabel = "S",
+            description = "How long the last queries may run on. Default: 60 with --execute, or else 0.")
+    @Nullable
+    Double drainS;
 
     @Option(
             names = "--scale",
@@ -37,6 +44,11 @@ final class Execution {
         if (dir == null) {
             throw new InvalidInputException("--execute", "needs --dir, the folder that lists the workers.");
         }
-        return new Driver(Floor.in(dir, scale), drainS);
+        return new Driver(Floor.in(dir, scale), requireNonNullElse(drainS, 60.0));
+    }
+
+    /** For a load that runs nothing on workers. */
+    Runner timers() {
+        return Runner.waiting(requireNonNullElse(drainS, 0.0));
     }
 }

@@ -8,6 +8,7 @@ import dev.tollgate.client.TollgateException;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.CapacityView.ResourceView;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
@@ -73,6 +74,16 @@ final class ExplainCommand extends ClientCommand {
         Decision quote = query == null ? null : client.blocking().quote(query);
         Decision subject = record != null ? record.decision() : requireNonNull(quote);
         Set<String> named = new HashSet<>(Explanation.amounts(subject).keySet());
+        Pace pace = null;
+        if (subject instanceof Decision.Admission admission) {
+            Placement placement = admission.placement();
+            if (placement.floor() == 0) {
+                placement.parts().forEach(part -> named.addAll(Explanation.resources(part)));
+            }
+            if (record != null && record.held() && placement.paced()) {
+                pace = BlockingClient.await(Pace.read(client, record.id(), placement.floor()));
+            }
+        }
         List<Explanation.Alternative> alternatives = List.of();
         if (query != null && quote != null) {
             query.inputs().forEach(input -> named.addAll(input.sites()));
@@ -81,7 +92,7 @@ final class ExplainCommand extends ClientCommand {
         List<ResourceView> resources = client.blocking().capacity().resources().stream()
                 .filter(resource -> named.contains(resource.name()))
                 .toList();
-        return new Explanation(query, record, quote, alternatives, resources);
+        return new Explanation(query, record, pace, quote, alternatives, resources);
     }
 
     private static List<Explanation.Alternative> quoteAll(TollgateClient client, Map<String, Query> variations) {

@@ -7,6 +7,7 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.Resource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * Why a query was, or would be, decided as it is.
  *
  * @param record what the cluster has recorded under its ID
+ * @param pace null unless that query runs, with a deadline
  * @param quote what would be decided now; null if the query itself is not known
  * @param resources the present state of the sites and links that the decision or the query names
  */
 record Explanation(
         @Nullable Query query,
         @Nullable QueryRecord record,
+        @Nullable Pace pace,
         @Nullable Decision quote,
         List<Alternative> alternatives,
         List<ResourceView> resources) {
@@ -42,10 +45,24 @@ record Explanation(
         return amounts;
     }
 
+    /** The site and links that a part uses, whether or not it reserves any of them. */
+    static List<String> resources(Placement.Part part) {
+        List<String> names = new ArrayList<>(List.of(part.site()));
+        for (List<String> route : List.of(part.route(), part.resultRoute())) {
+            for (int hop = 1; hop < route.size(); hop++) {
+                names.add(Resource.linkName(route.get(hop - 1), route.get(hop)));
+            }
+        }
+        return names;
+    }
+
     List<String> lines() {
         List<String> lines = new ArrayList<>();
         if (record != null) {
             lines.add(Wording.headline(record));
+            if (pace != null) {
+                lines.add(pace.sentence());
+            }
             explain(record.decision(), lines);
         } else if (quote != null) {
             lines.add("Now the query would be " + Wording.outcome(quote) + ".");
@@ -67,15 +84,31 @@ record Explanation(
         lines.addAll(Wording.details(decision, query));
         lines.add("");
         if (decision instanceof Decision.Admission admission) {
-            lines.add("Of the placements that fit, this had the lowest sum of congestion prices and transfer bill.");
-            lines.add("It cost " + Wording.number(admission.cost())
-                    + " more than on an idle estate, within its threshold of " + Wording.number(admission.threshold())
-                    + ".");
+            lines.addAll(choice(admission));
             lines.addAll(moves(admission.placement()));
         } else if (decision instanceof Decision.Rejection rejection) {
             lines.add(meaning(rejection));
         }
         lines.addAll(fills(amounts(decision)));
+    }
+
+    private static List<String> choice(Decision.Admission admission) {
+        if (admission.placement().preemptible() != null) {
+            return List.of(
+                    "It or its tenant is preemptible, so nothing is reserved, and it runs on what others leave spare.",
+                    admission.placement().rigid()
+                            ? "It cannot slow, so it is stopped and cancelled if a reservation needs its room."
+                            : "It is slowed when others need its room.");
+        }
+        if (admission.placement().floor() == 0) {
+            return List.of(
+                    "It could buy no floor, so nothing is reserved, and it runs on what others leave spare.",
+                    "It gives up once even full speed would be late.");
+        }
+        return List.of(
+                "Of the placements that fit, this had the lowest sum of congestion prices and transfer bill.",
+                "It cost " + Wording.number(admission.cost()) + " more than on an idle estate, within its threshold of "
+                        + Wording.number(admission.threshold()) + ".");
     }
 
     /** The rule that moves an input away from its copies, or else the prices. */

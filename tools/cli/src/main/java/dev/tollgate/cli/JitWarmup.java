@@ -4,7 +4,6 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.analysis.workload.Workload;
-import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
@@ -15,6 +14,7 @@ import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.World;
+import dev.tollgate.replica.store.EncodedBatch;
 import dev.tollgate.server.http.WarmUp;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
@@ -117,12 +117,11 @@ final class JitWarmup implements Watcher {
 
     @Override
     public void proposed(LeaderProcess leader, Batch batch) {
-        Binary.decode(Binary.encode(batch), Batch.class);
+        EncodedBatch.read(EncodedBatch.packed(batch).bytes());
     }
 
     @Override
     public void recorded(int cell, Event event) {
-        Binary.decode(Binary.encode(event), Event.class);
         admitted += event instanceof Event.Admit ? 1 : 0;
         refused += event instanceof Event.Reject ? 1 : 0;
     }

@@ -43,6 +43,13 @@ record JobFolder(Path path) implements AutoCloseable {
         Files.move(Files.write(path.resolve("down.new"), down), downFile(), StandardCopyOption.ATOMIC_MOVE);
     }
 
+    void tellSpeed(String json) throws IOException {
+        Files.move(
+                Files.write(path.resolve("speed.new"), List.of(json)),
+                path.resolve("speed.json"),
+                StandardCopyOption.ATOMIC_MOVE);
+    }
+
     /** Both {@code run} and its watchdog may be at it. */
     @Override
     public void close() {

@@ -96,7 +96,7 @@ final class LoadCommand extends ClientCommand {
                                 .iterator());
                 return conclude(result, result.lines(), result.passed());
             }
-            Load load = new Load(driver == null ? options : options.runner(driver));
+            Load load = new Load(options.runner(driver == null ? execution.timers() : driver));
             try (ExitGuard guard = new ExitGuard(load::stop)) {
                 LoadReport result = load.run(lines.iterator());
                 return conclude(result, result.lines(), result.passed());

@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.deploy.ListedRoles;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.pricing.Policies;
 import dev.tollgate.relay.Relay;
@@ -53,6 +54,7 @@ final class NodeCommand implements Callable<Integer> {
         if (!noRehearsal && Runtime.getRuntime().availableProcessors() > 1) {
             JitWarmup.start(role, chosen);
         }
+<<<<<<< HEAD
         Node node = Node.start(
                 config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")));
         return runUntil(node.stopped(), node::close);
@@ -61,6 +63,20 @@ final class NodeCommand implements Callable<Integer> {
     private static int runUntil(CompletableFuture<?> end, Runnable stop) {
         BoundedStop.atExit(stop, BoundedStop.LIMIT);
         end.join();
+||||||| constructed merge base
+        try (Node node = Node.start(
+                config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")))) {
+            Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+            node.stopped().join();
+        }
+=======
+        try (Node node = Node.start(
+                config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")))) {
+            Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
+            ListedRoles.follow(node::replicas);
+            node.stopped().join();
+        }
+>>>>>>> 55539368
         return 0;
     }
 }

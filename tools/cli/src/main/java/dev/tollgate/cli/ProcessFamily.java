@@ -10,9 +10,16 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+<<<<<<< HEAD
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+||||||| constructed merge base
+=======
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+>>>>>>> 55539368
 
 /**
  * A process and its descendants. One that has been seen stays in the family when its parent dies. On Linux, so does one
@@ -26,6 +33,9 @@ final class ProcessFamily {
 
     /** Another user's process cannot be killed, and one that waits for a disk is slow to die. */
     private static final Duration LONGEST_DYING = Duration.ofSeconds(5);
+
+    /** The real and the saved one. */
+    private static final Pattern USER_IDS = Pattern.compile("\nUid:\t(\\d+)\t\\d+\t(\\d+)");
 
     private final Set<ProcessHandle> members = new LinkedHashSet<>();
     private final Set<Long> marks = new HashSet<>();
@@ -66,18 +76,44 @@ final class ProcessFamily {
         members.forEach(member -> Watchdog.markIn(read(member, "cmdline")).ifPresent(marks::add));
     }
 
+<<<<<<< HEAD
     List<Long> pids() {
         return members.stream().map(ProcessHandle::pid).toList();
     }
 
     /** Looks at every process of the machine. */
+||||||| constructed merge base
+    /** Looks at every process of the machine. */
+=======
+    Stream<ProcessHandle> members() {
+        return members.stream();
+    }
+
+>>>>>>> 55539368
     boolean anyLives() {
+        search();
+        return !members.isEmpty();
+    }
+
+    /** Whether a member is another user's, as after {@code sudo}, so that this process may not signal it. */
+    boolean anyIsOutOfReach() {
+        Matcher own = USER_IDS.matcher(read(ProcessHandle.current(), "status"));
+        if (!own.find() || own.group(1).equals("0")) {
+            return false;
+        }
+        return members()
+                .map(member -> USER_IDS.matcher(read(member, "status")))
+                .anyMatch(ids ->
+                        ids.find() && !List.of(ids.group(1), ids.group(2)).contains(own.group(1)));
+    }
+
+    /** Looks at every process of the machine. */
+    void search() {
         for (int known = 0; known < marks.size(); ) {
             known = marks.size();
             ProcessHandle.allProcesses().filter(this::isMarked).forEach(members::add);
             refresh();
         }
-        return !members.isEmpty();
     }
 
     /** Sends SIGTERM, and SIGKILL to whoever is left after the grace. Returns whether all are gone. */

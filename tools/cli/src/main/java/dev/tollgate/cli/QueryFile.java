@@ -3,9 +3,11 @@ package dev.tollgate.cli;
 import dev.tollgate.client.Tags;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
+import dev.tollgate.model.TopologyView;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +38,7 @@ final class QueryFile {
         return Documents.read(file, Query.class);
     }
 
-    /** A new ID gets a home that answers, if the file's names a site. */
+    /** A new ID gets a home that answers, if the file's names a site. One that names none gets a site only if its home has been restored. */
     Query identify(Query query, TollgateClient client) {
         String id = query.id();
         String site = QueryId.siteOf(id);
@@ -44,6 +46,19 @@ final class QueryFile {
             return query;
         }
         return query.withId(
-                site == null ? id + Tags.fresh() : client.blocking().newId(id.substring(0, id.indexOf('@')), site));
+                site == null
+                        ? inLatestGeneration(id + Tags.fresh(), client)
+                        : client.blocking().newId(id.substring(0, id.indexOf('@')), site));
+    }
+
+    private static String inLatestGeneration(String id, TollgateClient client) {
+        // Without a topology, the submit says what is wrong.
+        TopologyView view = client.topology().exceptionally(fault -> null).join();
+        if (view == null) {
+            return id;
+        }
+        Estate estate = new Estate(view.charter());
+        int home = estate.homeOf(id);
+        return estate.restoreOf(home) == null ? id : id + estate.suffixOf(estate.latestGenerationOf(home));
     }
 }

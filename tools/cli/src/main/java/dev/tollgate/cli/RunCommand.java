@@ -18,10 +18,13 @@ import picocli.CommandLine.Parameters;
 @Command(
         name = "run",
         description = "Submits a query, runs a command while it keeps the lease, and releases it. It exits with the"
-                + " command's status, or 75 on a rejection.")
+                + " command's status, or 75 if it is rejected or preempted.")
 final class RunCommand extends ClientCommand {
     private static final int CANNOT_START = 127;
     private static final int INTERRUPTED = 130;
+
+    /** Elsewhere {@link ProcessFamily} can miss a daemon, which would run at full speed. */
+    private static final boolean CAN_PAUSE = System.getProperty("os.name").equals("Linux");
 
     @Mixin
     private final QueryFile file = new QueryFile();
@@ -32,6 +35,16 @@ final class RunCommand extends ClientCommand {
     @Option(names = "--json", description = "Prints the record to standard error as JSON.")
     boolean json;
 
+    /**
+     * A command that slows itself stays responsive, and can slow work that a signal does not reach. It is off by default,
+     * since a command that ignores its speed would use capacity that it was not given. Turn it on once the command obeys
+     * TOLLGATE_SPEED_FILE. See journal/holders-and-speeds.md.
+     */
+    @Option(
+            names = "--follows-speed",
+            description = "The command reads TOLLGATE_SPEED_FILE and slows its own work, so it is not paused.")
+    boolean followsSpeed;
+
     private final CompletableFuture<Boolean> interrupted = new CompletableFuture<>();
     private final Notices notices = new Notices(interrupted);
 
@@ -40,7 +53,8 @@ final class RunCommand extends ClientCommand {
         Query written = file.read();
         try (ExitGuard guard = new ExitGuard(() -> interrupted.complete(true));
                 Notices printed = notices;
-                TollgateClient client = connect()) {
+                TollgateClient client =
+                        TollgateClient.connect(cluster.options().withFollowSpeeds(followsSpeed || CAN_PAUSE))) {
             Query query = file.identify(written, client);
             notices.add(() -> announceWait(json, query));
             CompletableFuture<Reservation> decided = client.reserve(query);
@@ -55,6 +69,10 @@ final class RunCommand extends ClientCommand {
             if (reservation.heldByAnother()) {
                 tell(query.id() + " is held by another submitter, so the command does not run here."
                         + " Add --new-id for a new attempt.");
+                return REJECTED;
+            }
+            if (reservation.preempted()) {
+                tell(reservation.lost().join());
                 return REJECTED;
             }
             QueryRecord record = reservation.record();
@@ -80,7 +98,8 @@ final class RunCommand extends ClientCommand {
     private int run(Reservation reservation, Query query) throws InterruptedException {
         Supervisor.Ending ending;
         try {
-            ending = new Supervisor(reservation, query.leaseS(), interrupted, this::tell).run(RawArguments.of(command));
+            ending = new Supervisor(reservation, query.leaseS(), followsSpeed, interrupted, this::tell)
+                    .run(RawArguments.of(command));
         } catch (IOException cannotStart) {
             tell(String.valueOf(cannotStart.getMessage()));
             ending = Supervisor.Ending.notStarted(CANNOT_START);
@@ -91,7 +110,7 @@ final class RunCommand extends ClientCommand {
             return ending.status() != 0 ? ending.status() : REJECTED;
         }
         try {
-            BlockingClient.await(ending.finished() ? reservation.complete(null) : reservation.cancel());
+            BlockingClient.await(release(reservation, ending));
         } catch (TollgateException fault) {
             tell("The reservation could not be released, and will expire. " + fault.getMessage());
         }
@@ -99,8 +118,19 @@ final class RunCommand extends ClientCommand {
         if (ending.finished() && lost.isDone()) {
             tell(lost.join() + " The command did not have its lease to the end.");
         }
+        if (reservation.preempted() && !ending.finished()) {
+            return REJECTED;
+        }
         // A command that was stopped, or lost its lease, must not pass for one that finished.
         return (ending.finished() && !lost.isDone()) || ending.status() != 0 ? ending.status() : REJECTED;
+    }
+
+    /** The time of a command that failed says nothing of how long such work takes. */
+    private static CompletableFuture<QueryRecord> release(Reservation reservation, Supervisor.Ending ending) {
+        if (!ending.finished()) {
+            return reservation.cancel();
+        }
+        return ending.status() == 0 ? reservation.complete(null) : reservation.completeUntimed(null);
     }
 
     private void tell(String message) {

@@ -11,11 +11,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a command, and sees that nothing which it starts outlives the lease. */
+/** Runs a command, and sees that nothing which it starts outlives the lease or outruns its speed. */
 final class Supervisor {
     private static final long WATCH_MS = 50;
     private static final int TURNS_PER_LISTING = 10;
     private static final long LONGEST_GRACE_MS = 5000;
+    /** A rigid query is never granted more than 2 s, and a longer notice would stop it for one slow answer. */
+    private static final Duration RIGID_NOTICE = Duration.ofMillis(300);
+
     private static final Duration GRACE_AFTER_LOSS = Duration.ofSeconds(1);
 
     /**
@@ -31,6 +34,7 @@ final class Supervisor {
     }
 
     private final Reservation reservation;
+    private final JobSpeed speed;
     private final Duration grace;
     private final CompletableFuture<?> interrupted;
     private final Consumer<String> tell;
@@ -39,11 +43,17 @@ final class Supervisor {
     private List<String> toldDown = List.of();
     private @Nullable Orphans orphans;
 
-    /** {@code tell} must not block. */
-    Supervisor(Reservation reservation, double leaseS, CompletableFuture<?> interrupted, Consumer<String> tell) {
+    /** {@code tell} must not block. {@code followsSpeed} is whether the command slows its work by itself. */
+    Supervisor(
+            Reservation reservation,
+            double leaseS,
+            boolean followsSpeed,
+            CompletableFuture<?> interrupted,
+            Consumer<String> tell) {
         this.reservation = reservation;
         this.interrupted = interrupted;
         this.tell = tell;
+        speed = new JobSpeed(reservation, followsSpeed);
         grace = Duration.ofMillis(Math.min(LONGEST_GRACE_MS, (long) (leaseS * 1000 / 5)));
     }
 
@@ -64,6 +74,7 @@ final class Supervisor {
                 tell.accept(whyNot() + " The command was not started.");
                 return Ending.notStarted(0);
             }
+            speed.write(folder);
             folder.describe(command, reservation.id(), reservation.placement());
             try (JobShell shell = JobShell.start(folder, mark)) {
                 boolean finished = false;
@@ -71,9 +82,17 @@ final class Supervisor {
                 try {
                     watchdog.watch(shell.process());
                     family.add(shell.process());
+                    speed.passOn(watchdog, folder);
                     finished = awaitEnd(shell, watchdog, folder, signals);
                 } finally {
+<<<<<<< HEAD
                     stopped = stopAll(finished);
+||||||| constructed merge base
+                    stopAll(finished);
+=======
+                    watchdog.unpause();
+                    stopAll(finished);
+>>>>>>> 55539368
                 }
                 boolean runsOn = !stopped && !outwait(watchdog);
                 JobShell.Exit exit = shell.exit();
@@ -108,24 +127,46 @@ final class Supervisor {
             }
             if (turn % TURNS_PER_LISTING == 0) {
                 family.refresh();
+                if (speed.needsPauses() && family.anyIsOutOfReach()) {
+                    tell.accept(
+                            "A process of the command is another user's, and cannot be paused. Stopping the command."
+                                    + " Give the query can_slow: false.");
+                    return false;
+                }
             }
+            if (lacksItsPauser(watchdog)) {
+                break;
+            }
+<<<<<<< HEAD
             if (orphans != null) {
                 orphans.reap();
             }
+||||||| constructed merge base
+=======
+            speed.passOn(watchdog, folder);
+>>>>>>> 55539368
             passOnDown(folder);
         }
         if (watchdog.hasStoppedTheCommand()) {
-            tell.accept("The lease could not be renewed in time, so the command was stopped.");
+            tell.accept(what() + " could not be renewed in time, so the command was stopped.");
+            return false;
+        }
+        if (lacksItsPauser(watchdog)) {
+            tell.accept("The process that keeps the command to its speed was killed. Stopping the command.");
             return false;
         }
         return !signals.anyCame() && !interrupted.isDone();
+    }
+
+    private boolean lacksItsPauser(Watchdog watchdog) {
+        return speed.mayPause() && !watchdog.isAlive();
     }
 
     /** The command is asked to stop early enough to be gone when the lease is. */
     private boolean mayGoOn(Watchdog watchdog) {
         long nowMs = Watchdog.nowMs();
         Duration left = reservation.remaining();
-        if (interrupted.isDone() || left.compareTo(grace) < 0) {
+        if (interrupted.isDone() || left.compareTo(reservation.placement().rigid() ? RIGID_NOTICE : grace) < 0) {
             return false;
         }
         watchdog.allow(nowMs, left);
@@ -140,14 +181,24 @@ final class Supervisor {
         return reservation
                 .lost()
                 .completeOnTimeout(
-                        "The lease is running out, and cannot be renewed.",
+                        what() + " is running out, and cannot be renewed.",
                         reservation.mayRun() ? 0 : 4 * WATCH_MS,
                         TimeUnit.MILLISECONDS)
                 .join();
     }
 
+<<<<<<< HEAD
     /** Returns whether all are gone. */
     private boolean stopAll(boolean commandHasEnded) throws InterruptedException {
+||||||| constructed merge base
+    private void stopAll(boolean commandHasEnded) throws InterruptedException {
+=======
+    private String what() {
+        return reservation.placement().rigid() ? "The grant of spare capacity" : "The lease";
+    }
+
+    private void stopAll(boolean commandHasEnded) throws InterruptedException {
+>>>>>>> 55539368
         if (commandHasEnded && family.anyLives()) {
             tell.accept("The command has ended. Stopping the processes that it left running.");
         }

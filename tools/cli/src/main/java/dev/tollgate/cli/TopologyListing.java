@@ -3,8 +3,10 @@ package dev.tollgate.cli;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
+import dev.tollgate.model.Quota;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TopologyView;
 import java.util.ArrayList;
@@ -92,43 +94,50 @@ final class TopologyListing {
 
     private TextTable tenants() {
         TextTable table = new TextTable("TENANT", "LIMIT", "AT MOST>", "RESERVED>", "CELL", "");
-        for (TenantLimit limit : estate.topology().tenants()) {
-            quota(table, limit.name(), "max_cores", limit.maxCores(), Resource.coreQuotaName(limit.name()));
-            quota(table, limit.name(), "max_gbps", limit.maxGbps(), Resource.bandwidthQuotaName(limit.name()));
-            quota(
-                    table,
-                    limit.name(),
-                    "max_daily_usd",
-                    limit.maxDailyUsd(),
-                    BillingPeriod.DAY.budgetName(limit.name()));
-            quota(
-                    table,
-                    limit.name(),
-                    "max_monthly_usd",
-                    limit.maxMonthlyUsd(),
-                    BillingPeriod.MONTH.budgetName(limit.name()));
-            limit.guaranteedCores()
-                    .forEach((site, cores) -> quota(
-                            table,
-                            limit.name(),
-                            "guaranteed at " + site,
-                            cores,
-                            Guarantees.ownPool(site, limit.name())));
-            setting(table, limit, "max_value", limit.maxValue());
-            setting(table, limit, "max_lease_s", limit.maxLeaseS());
-            setting(table, limit, "max_query_usd", limit.maxQueryUsd());
-            setting(table, limit, "default_max_wait_s", limit.defaultMaxWaitS());
-        }
+        estate.tenants().roots().forEach(root -> addWithThoseBelow(table, root));
         return table;
     }
 
-    private static void setting(TextTable table, TenantLimit limit, String field, @Nullable Double value) {
+    private void addWithThoseBelow(TextTable table, Tenant tenant) {
+        TenantLimit limit = tenant.levels().get(0);
+        setting(table, limit, "parent", limit.parent());
+        setting(table, limit, "weight", limit.weight());
+        quota(table, limit.name(), "max_cores", limit.maxCores(), Resource.coreQuotaName(limit.name()));
+        quota(table, limit.name(), "max_gbps", limit.maxGbps(), Resource.bandwidthQuotaName(limit.name()));
+        quota(table, limit.name(), "max_running", limit.maxRunning(), Quota.RUNNING.resourceName(limit.name()));
+        quota(table, limit.name(), "max_daily_usd", limit.maxDailyUsd(), BillingPeriod.DAY.budgetName(limit.name()));
+        quota(
+                table,
+                limit.name(),
+                "max_monthly_usd",
+                limit.maxMonthlyUsd(),
+                BillingPeriod.MONTH.budgetName(limit.name()));
+        limit.guaranteedCores()
+                .forEach((site, cores) -> quota(
+                        table, limit.name(), "guaranteed at " + site, cores, Guarantees.ownPool(site, limit.name())));
+        setting(table, limit, "max_value", limit.maxValue());
+        setting(table, limit, "max_lease_s", limit.maxLeaseS());
+        setting(table, limit, "max_query_usd", limit.maxQueryUsd());
+        setting(table, limit, "default_max_wait_s", limit.defaultMaxWaitS());
+        setting(table, limit, "default_deadline", limit.defaultDeadline());
+        setting(table, limit, "max_run_s", limit.maxRunS());
+        setting(table, limit, "preemptible", limit.preemptible());
+        tenant.children().forEach(child -> addWithThoseBelow(table, child));
+    }
+
+    private static void setting(TextTable table, TenantLimit limit, String field, @Nullable Object value) {
         if (value != null) {
-            table.row(limit.name(), field, Wording.number(value), "", "", "");
+            table.row(
+                    limit.name(),
+                    field,
+                    value instanceof Double number ? Wording.number(number) : value.toString(),
+                    "",
+                    "",
+                    "");
         }
     }
 
-    private void quota(TextTable table, String tenant, String field, @Nullable Double most, String name) {
+    private void quota(TextTable table, String tenant, String field, @Nullable Number most, String name) {
         if (most != null) {
             Resource quota = estate.resource(estate.resourceIndex(name));
             table.row(

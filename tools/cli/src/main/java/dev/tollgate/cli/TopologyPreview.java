@@ -4,6 +4,7 @@ import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Link;
+import dev.tollgate.model.Quota;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
@@ -52,21 +53,14 @@ final class TopologyPreview {
     /** A fenced cell lends nothing more. */
     static List<String> strandedQuotas(Estate estate, List<String> lostCells) {
         return estate.topology().tenants().stream()
-                .flatMap(limit -> Stream.of(
-                        stranded(estate, lostCells, limit, "max_cores", limit.maxCores()),
-                        stranded(estate, lostCells, limit, "max_gbps", limit.maxGbps())))
+                .flatMap(limit -> Quota.ALL.stream()
+                        .filter(quota -> quota.isSetBy(limit))
+                        .map(quota -> stranded(estate, lostCells, quota.resourceName(limit.name()))))
                 .flatMap(List::stream)
                 .toList();
     }
 
-    private static List<String> stranded(
-            Estate estate, List<String> lostCells, TenantLimit limit, String field, @Nullable Double most) {
-        if (most == null) {
-            return List.of();
-        }
-        String quota = field.equals("max_cores")
-                ? Resource.coreQuotaName(limit.name())
-                : Resource.bandwidthQuotaName(limit.name());
+    private static List<String> stranded(Estate estate, List<String> lostCells, String quota) {
         String owner = estate.cells()
                 .get(estate.resource(estate.resourceIndex(quota)).owner())
                 .name();
@@ -115,6 +109,12 @@ final class TopologyPreview {
         for (TenantLimit limit : topology.tenants()) {
             String subject = "tenant " + limit.name();
             settings.put(new Setting(subject, "listed"), "yes");
+            putText(settings, subject, "parent", limit.parent());
+            putText(settings, subject, "preemptible", limit.preemptible());
+            put(settings, subject, "weight", limit.weight());
+            put(settings, subject, "max_running", limit.maxRunning());
+            put(settings, subject, "max_run_s", limit.maxRunS());
+            put(settings, subject, "default_deadline", limit.defaultDeadline());
             put(settings, subject, "max_cores", limit.maxCores());
             put(settings, subject, "max_gbps", limit.maxGbps());
             put(settings, subject, "max_value", limit.maxValue());
@@ -133,6 +133,12 @@ final class TopologyPreview {
             settings.put(
                     new Setting(subject, field),
                     BigDecimal.valueOf(value.doubleValue()).stripTrailingZeros().toPlainString());
+        }
+    }
+
+    private static void putText(Map<Setting, String> settings, String subject, String field, @Nullable Object value) {
+        if (value != null) {
+            settings.put(new Setting(subject, field), value.toString());
         }
     }
 

@@ -5,6 +5,7 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.testbed.bench.Row;
 import dev.tollgate.testbed.bench.Share;
 import dev.tollgate.testbed.bench.Trial;
+import dev.tollgate.testbed.bench.Via;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
@@ -85,6 +86,25 @@ final class TrialOptions {
     @Option(names = "--audit-only-new", description = "For an idle cluster of one cell: skips its earlier history.")
     boolean auditOnlyNew;
 
+    @Option(names = "--listed-tenants", description = "Spreads the queries unevenly over the topology's tenants.")
+    boolean listedTenants;
+
+    @Option(names = "--via", paramLabel = "HOW", description = "For contested and roomy: batch, put or client.")
+    Via via = Via.BATCH;
+
+    @Option(
+            names = "--size",
+            paramLabel = "X",
+            description = "For contested and roomy: scales the queries' cores and bytes.")
+    @Nullable
+    Double size;
+
+    @Option(names = "--no-audit", description = "For contested and roomy: skips the audit, so the result is not valid.")
+    boolean noAudit;
+
+    @Option(names = "--long-leases", description = "Each query asks for a lease as long as itself.")
+    boolean longLeases;
+
     Trial of(Row row) {
         Trial trial = row.trial();
         trial.shape = shape != null ? shape : trial.shape;
@@ -108,6 +128,11 @@ final class TrialOptions {
         trial.stored = stored != null ? stored : trial.stored;
         trial.storedIn = storedIn;
         trial.auditOnlyNew = auditOnlyNew;
+        trial.longLeases = longLeases;
+        trial.listedTenants = listedTenants;
+        trial.via = via;
+        trial.size = size != null ? size : trial.size;
+        trial.audited = !noAudit;
         return trial;
     }
 }

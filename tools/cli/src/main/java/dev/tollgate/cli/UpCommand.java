@@ -1,6 +1,7 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.deploy.ClusterFile;
+import dev.tollgate.deploy.layout.ArchiveChoice;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
@@ -34,6 +35,9 @@ final class UpCommand implements Callable<Integer> {
     @Mixin
     private final ClusterShape shape = new ClusterShape();
 
+    @Mixin
+    private final ArchiveOptions archive = new ArchiveOptions();
+
     @Option(names = "--agents", paramLabel = "N", description = "Agents at each site. Default: 1.")
     private @Nullable Integer agents;
 
@@ -52,6 +56,7 @@ final class UpCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         Options options = options();
+        ArchiveChoice store = archive.choice(System.getenv());
         if (extend) {
             if (options.topology() == null) {
                 throw new InvalidInputException("--extend", "needs the edited file. Add --topology.");
@@ -59,6 +64,9 @@ final class UpCommand implements Callable<Integer> {
             LocalCluster.extend(dir.path, options.topology());
         }
         LocalCluster cluster = LocalCluster.prepare(dir.path, options, Lifetime.DETACHED);
+        if (store != null) {
+            cluster.useArchive(store);
+        }
         cluster.start(System.err::println);
         ClusterFile.Node first = cluster.nodes().serving().get(0);
         System.out.println("The cluster is up at " + first.url() + ". All its nodes are listed in "
@@ -78,6 +86,7 @@ final class UpCommand implements Callable<Integer> {
                 wan == null ? null : wan == Switch.ON,
                 basePort,
                 shape.exposure(),
-                shape.replicaSites());
+                shape.replicaSites(),
+                shape.resilience());
     }
 }

@@ -3,16 +3,17 @@ package dev.tollgate.cli;
 import static dev.tollgate.client.BlockingClient.await;
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.analysis.usage.Chargeback;
 import dev.tollgate.analysis.usage.UsageText;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.formats.DraftFile;
 import dev.tollgate.formats.Json;
-import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -26,7 +27,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "usage", description = "Reports usage, refusals and the transfer bill by tenant, site and link.")
+@Command(
+        name = "usage",
+        description = "Reports usage, refusals and the transfer bill by tenant, department, label, site and link.")
 final class UsageCommand extends ClientCommand {
     private static final int PAGE_ROWS = 10_000;
 
@@ -35,8 +38,20 @@ final class UsageCommand extends ClientCommand {
     @Mixin
     private final TimeRange range = new TimeRange();
 
-    @Option(names = "--by", paramLabel = "GROUP", split = ",", description = "Any of ${COMPLETION-CANDIDATES}.")
-    List<Grouping> by = List.of(Grouping.TENANT, Grouping.SITE, Grouping.LINK);
+    @Option(
+            names = "--by",
+            paramLabel = "GROUP",
+            split = ",",
+            description =
+                    "Any of tenant, department, site, link, tenant-site, tenant-link, label:KEY and label-site:KEY.")
+    List<String> by = List.of("tenant", "site", "link");
+
+    @Option(
+            names = "--core-price",
+            paramLabel = "SITE=USD",
+            split = ",",
+            description = "What a reserved core costs for an hour. The site * stands for all others.")
+    List<String> corePrices = List.of();
 
     @Option(names = "--csv", description = "Writes CSV.")
     boolean csv;
@@ -61,22 +76,62 @@ final class UsageCommand extends ClientCommand {
             csv = file.toString().endsWith(".csv");
             json = file.toString().endsWith(".json");
         }
+<<<<<<< HEAD
         range.check();
         Instant start;
         Instant end;
+||||||| constructed merge base
+        Instant start = range.start(Instant.EPOCH);
+        Instant end = range.end();
+        if (!start.isBefore(end)) {
+            throw new InvalidInputException(
+                    "", "The range from " + start + " to " + end + " is empty. Start it earlier.");
+        }
+=======
+        Instant start = range.start(Instant.EPOCH);
+        Instant end = range.end();
+        if (!start.isBefore(end)) {
+            throw new InvalidInputException(
+                    "", "The range from " + start + " to " + end + " is empty. Start it earlier.");
+        }
+        Map<String, Double> prices = Chargeback.corePrices(corePrices);
+>>>>>>> 55539368
         Usage usage = new Usage();
+        String groups = URLEncoder.encode(
+                String.join(",", Chargeback.needs(by, !corePrices.isEmpty())), StandardCharsets.UTF_8);
+        Chargeback chargeback;
         try (TollgateClient client = connect()) {
+<<<<<<< HEAD
             CellHistories cells = new CellHistories(client, range.leftOut, err());
             end = range.end(cells.now());
             start = range.start(Instant.EPOCH, end);
             String groups = by.stream().map(Grouping::toString).collect(Collectors.joining(","));
+||||||| constructed merge base
+            String groups = by.stream().map(Grouping::toString).collect(Collectors.joining(","));
+=======
+>>>>>>> 55539368
             String path = "/v1/usage?from=" + start + "&to=" + end + "&by=" + groups + "&limit=" + PAGE_ROWS + "&cell=";
             Map<String, CompletableFuture<Usage.Page>> firstPages = new HashMap<>();
+<<<<<<< HEAD
             cells.forEachCell(
                     cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
                     cell -> addPages(client, path + cell.name(), requireNonNull(firstPages.get(cell.name())), usage));
+||||||| constructed merge base
+            new CellHistories(client, range.leftOut, err())
+                    .forEachCell(
+                            cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
+                            cell -> addPages(
+                                    client, path + cell.name(), requireNonNull(firstPages.get(cell.name())), usage));
+=======
+            new CellHistories(client, range.leftOut, err())
+                    .forEachCell(
+                            cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
+                            cell -> addPages(
+                                    client, path + cell.name(), requireNonNull(firstPages.get(cell.name())), usage));
+            chargeback = new Chargeback(usage, await(client.topology()).topology(), prices);
+>>>>>>> 55539368
         }
-        String text = text(usage, start, end);
+        String text = text(chargeback, start, end);
         if (file == null) {
             System.out.write(text.getBytes(StandardCharsets.UTF_8));
             System.out.flush();
@@ -114,14 +169,18 @@ final class UsageCommand extends ClientCommand {
         }
     }
 
-    private String text(Usage usage, Instant start, Instant end) throws IOException {
-        List<UsageRow> rows =
-                by.stream().distinct().flatMap(one -> usage.rows(one).stream()).toList();
+    private String text(Chargeback chargeback, Instant start, Instant end) throws IOException {
+        List<UsageRow> rows = by.stream()
+                .distinct()
+                .flatMap(one -> chargeback.rows(one).stream())
+                .toList();
         if (json) {
             return Json.text(new Document(start, end, range.leftOut, rows)) + "\n";
         }
         return csv
-                ? UsageText.csv(rows)
-                : by.stream().map(one -> UsageText.table(one, usage.rows(one))).collect(Collectors.joining("\n"));
+                ? UsageText.csv(rows, !corePrices.isEmpty() || by.stream().anyMatch(one -> one.contains(":")))
+                : by.stream()
+                        .map(one -> UsageText.table(one, chargeback.rows(one)))
+                        .collect(Collectors.joining("\n"));
     }
 }

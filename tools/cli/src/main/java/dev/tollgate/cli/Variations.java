@@ -36,6 +36,11 @@ final class Variations {
     }
 
     private void loosen() {
+        Double withinS = query.finishWithinS();
+        if (withinS != null) {
+            add("finish_within_s 2 times as long", json -> json.put("finish_within_s", 2 * withinS));
+            add("can_slow: true", json -> json.remove("can_slow"));
+        }
         add("no max_usd", json -> json.remove("max_usd"));
         add("no compute_sites", json -> json.remove("compute_sites"));
         add("single_site: false", json -> json.remove("single_site"));

@@ -1,29 +1,25 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.cli.WatchdogOrders.Grant;
+import dev.tollgate.cli.WatchdogOrders.Kind;
 import dev.tollgate.clock.BootClock;
-import java.io.BufferedReader;
 import java.io.IOException;
-import java.io.InputStreamReader;
 import java.io.PrintStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A second process, which stops the command of a {@code run} that is killed or frozen, so that none outlives its lease. */
+/** A second process, which keeps the command of a {@code run} to its lease and its speed, even if that is killed or frozen. */
 final class Watchdog implements AutoCloseable {
     private static final long POLL_MS = 50;
+    private static final long PACING_POLL_MS = 10;
     private static final int POLLS_PER_LISTING = 10;
     private static final long GRACE_MS = 1000;
     private static final String READY_AT = "ready at ";
-    private static final String WATCH = "watch ";
     private static final Pattern COMMAND_LINE =
             Pattern.compile("\0" + Pattern.quote(Watchdog.class.getName()) + "\0(\\d{13,18})\0");
 
@@ -38,6 +34,7 @@ final class Watchdog implements AutoCloseable {
     private final long aheadMs;
 
     private long toldMs;
+    private Grant toldGrant = new Grant(1, 0, 1);
 
     private Watchdog(Process process, long aheadMs) {
         this.process = process;
@@ -95,16 +92,33 @@ final class Watchdog implements AutoCloseable {
     }
 
     void watch(ProcessHandle command) {
-        orders.println(WATCH + command.pid());
+        orders.println(Kind.WATCH + " " + command.pid());
     }
 
     /** Lets the command live for this long from {@code fromMs}, which was read from {@link #nowMs} before the time left. */
     void allow(long fromMs, Duration left) {
         long untilMs = fromMs + left.toMillis();
         if (untilMs - toldMs > POLL_MS || toldMs == 0) {
-            orders.println(untilMs + aheadMs);
+            orders.println(Kind.ALLOW + " " + (untilMs + aheadMs));
             toldMs = untilMs;
         }
+    }
+
+    /** Has the command paused as much as keeps it to the grant, whose time is by {@link #nowMs}. */
+    void pace(Grant grant) {
+        if (grant.speed() != toldGrant.speed()
+                || (grant.speed() > grant.floor() && Math.abs(grant.untilMs() - toldGrant.untilMs()) > POLL_MS)) {
+            orders.println(Kind.PACE + " " + grant.speed() + " " + (grant.untilMs() + aheadMs) + " " + grant.floor());
+            toldGrant = grant;
+        }
+    }
+
+    void unpause() {
+        orders.println(Kind.UNPAUSE);
+    }
+
+    boolean isAlive() {
+        return process.isAlive();
     }
 
     /** It says so before it sends any signal. */
@@ -117,8 +131,9 @@ final class Watchdog implements AutoCloseable {
         process.destroyForcibly();
     }
 
-    public static void main(String[] arguments) throws InterruptedException {
+    public static void main(String[] arguments) throws IOException, InterruptedException {
         ProcessFamily family = new ProcessFamily(Long.parseLong(arguments[0]));
+<<<<<<< HEAD
         if (Boolean.parseBoolean(arguments[2])) {
             ProcessHandle.of(Long.parseLong(arguments[3])).ifPresent(family::includeOrphansOf);
         }
@@ -142,22 +157,73 @@ final class Watchdog implements AutoCloseable {
         });
         reader.setDaemon(true);
         reader.start();
+||||||| constructed merge base
+        Queue<Long> heads = new ConcurrentLinkedQueue<>();
+        AtomicLong untilMs = new AtomicLong(Long.MAX_VALUE);
+        AtomicBoolean orphaned = new AtomicBoolean();
+        Thread reader = new Thread(() -> {
+            try {
+                new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
+                        .lines()
+                        .forEach(line -> {
+                            if (line.startsWith(WATCH)) {
+                                heads.add(Long.parseLong(line.substring(WATCH.length())));
+                            } else {
+                                untilMs.set(Long.parseLong(line));
+                            }
+                        });
+            } finally {
+                orphaned.set(true);
+            }
+        });
+        reader.setDaemon(true);
+        reader.start();
+=======
+        WatchdogOrders orders = WatchdogOrders.fromStandardInput();
+>>>>>>> 55539368
         System.out.print(READY_AT);
         System.out.println(nowMs());
-        boolean due = false;
-        for (int turn = 0; !due; turn++) {
-            Thread.sleep(POLL_MS);
-            due = orphaned.get() || nowMs() + 2 * POLL_MS >= untilMs.get();
-            while (!heads.isEmpty()) {
-                ProcessHandle.of(heads.remove()).ifPresent(family::add);
+        try {
+            for (int turn = 0; goesOnAfter(POLL_MS, orders, family); turn++) {
+                if (orders.grant != null) {
+                    keepPace(orders, family);
+                }
+                if (turn % POLLS_PER_LISTING == 0) {
+                    family.refresh();
+                }
             }
-            if (turn % POLLS_PER_LISTING == 0) {
-                family.refresh();
+        } finally {
+            System.out.println("stopping");
+            new JobFolder(Path.of(arguments[1])).close();
+            family.stop(Duration.ofMillis(Math.min(GRACE_MS, orders.untilMs - POLL_MS - nowMs())));
+        }
+    }
+
+    private static void keepPace(WatchdogOrders orders, ProcessFamily family) throws IOException, InterruptedException {
+        try (Pauser pauser = new Pauser(family, nowMs())) {
+            for (Grant grant = orders.grant;
+                    grant != null && goesOnAfter(PACING_POLL_MS, orders, family);
+                    grant = orders.grant) {
+                pauser.keepTo(grant.speedAt(nowMs()), nowMs());
             }
         }
-        System.out.println("stopping");
-        new JobFolder(Path.of(arguments[1])).close();
-        family.stop(Duration.ofMillis(Math.min(GRACE_MS, untilMs.get() - POLL_MS - nowMs())));
+    }
+
+    /** Sleeps, unless the command is due to be stopped, and returns whether it may still live. */
+    private static boolean goesOnAfter(long sleepMs, WatchdogOrders orders, ProcessFamily family)
+            throws InterruptedException {
+        if (!isDue(orders)) {
+            Thread.sleep(sleepMs);
+        }
+        boolean due = isDue(orders);
+        while (!orders.heads.isEmpty()) {
+            ProcessHandle.of(orders.heads.remove()).ifPresent(family::add);
+        }
+        return !due;
+    }
+
+    private static boolean isDue(WatchdogOrders orders) {
+        return orders.orphaned || nowMs() + 2 * POLL_MS >= orders.untilMs;
     }
 
     static long nowMs() {

@@ -89,11 +89,21 @@ final class WhatIfCommand implements Callable<Integer> {
     @Nullable
     Double maxWaitS;
 
+    @Option(names = "--deadline", paramLabel = "N", description = "Gives every query N times its planned time to end.")
+    @Nullable
+    Double deadline;
+
     @Option(names = "--max-cores", paramLabel = "TENANT=N", description = "Sets a tenant's quota of cores.")
     Map<String, Double> maxCores = new LinkedHashMap<>();
 
     @Option(names = "--max-gbps", paramLabel = "TENANT=N", description = "Sets a tenant's quota of bandwidth.")
     Map<String, Double> maxGbps = new LinkedHashMap<>();
+
+    @Option(names = "--max-running", paramLabel = "TENANT=N", description = "Sets how many queries a tenant may hold.")
+    Map<String, Double> maxRunning = new LinkedHashMap<>();
+
+    @Option(names = "--weight", paramLabel = "TENANT=N", description = "Sets a tenant's weight among its siblings.")
+    Map<String, Double> weights = new LinkedHashMap<>();
 
     @Option(names = "--edited", paramLabel = "FILE", description = "An edited topology, for any other change.")
     @Nullable
@@ -138,7 +148,7 @@ final class WhatIfCommand implements Callable<Integer> {
         ReportScenario before = ReportScenario.of(
                 Documents.read(topology, Topology.class), ReplayOptions.of(Policies.named(Policies.DEFAULT)));
         before = catalog == null ? before : withCatalog(before, catalog);
-        if (Stream.of(edited, editedCatalog, maxWaitS).allMatch(Objects::isNull)
+        if (Stream.of(edited, editedCatalog, maxWaitS, deadline).allMatch(Objects::isNull)
                 && Stream.of(servers, gbps, maxCores, maxGbps).allMatch(Map::isEmpty)
                 && copies.isEmpty()) {
             throw new InvalidInputException("", "Nothing is changed. Give an edit, such as --servers SITE=N.");
@@ -185,6 +195,7 @@ final class WhatIfCommand implements Callable<Integer> {
         ReportScenario after = edited == null ? before : before.withTopology(Documents.read(edited, Topology.class));
         after = editedCatalog == null ? after : withEqualRules(withCatalog(after, editedCatalog), lines);
         after = maxWaitS == null ? after : after.withMaxWaitS(Require.between("--max-wait-s", maxWaitS, 0, 86_400));
+        after = deadline == null ? after : after.withDeadline(Require.between("--deadline", deadline, 1, 1000));
         for (var site : servers.entrySet()) {
             after = after.withServers(site.getKey(), site.getValue());
         }
@@ -192,13 +203,10 @@ final class WhatIfCommand implements Callable<Integer> {
             Matcher ends = match("--gbps", link.getKey(), LINK, "fra,ams=80");
             after = after.withGbps(ends.group(1), ends.group(2), link.getValue());
         }
-        for (var tenant : maxCores.entrySet()) {
-            after = after.withLimit(
-                    known("--max-cores", tenant.getKey(), after, lines), "max_cores", tenant.getValue());
-        }
-        for (var tenant : maxGbps.entrySet()) {
-            after = after.withLimit(known("--max-gbps", tenant.getKey(), after, lines), "max_gbps", tenant.getValue());
-        }
+        after = withLimits(after, "max_cores", maxCores, lines);
+        after = withLimits(after, "max_gbps", maxGbps, lines);
+        after = withLimits(after, "max_running", maxRunning, lines);
+        after = withLimits(after, "weight", weights, lines);
         for (String text : copies) {
             Matcher copy = match("--copy", text, COPY, "hive.sales.orders=lon:7");
             Catalog tables = after.catalog();
@@ -214,6 +222,7 @@ final class WhatIfCommand implements Callable<Integer> {
         return after;
     }
 
+<<<<<<< HEAD
     /** A trace does not say whether a rule came from the catalog, and a guess either way would misstate the gain. */
     private ReportScenario withEqualRules(ReportScenario lifting, List<TraceLine> lines) {
         if (equalRules != null) {
@@ -234,6 +243,19 @@ final class WhatIfCommand implements Callable<Integer> {
         return lifting;
     }
 
+||||||| constructed merge base
+=======
+    private static ReportScenario withLimits(
+            ReportScenario before, String field, Map<String, Double> byTenant, List<TraceLine> lines) {
+        ReportScenario after = before;
+        for (var tenant : byTenant.entrySet()) {
+            after = after.withLimit(
+                    known("--" + field.replace('_', '-'), tenant.getKey(), after, lines), field, tenant.getValue());
+        }
+        return after;
+    }
+
+>>>>>>> 55539368
     /** A misspelt name would seem to show that the quota does not matter. */
     private static String known(String option, String tenant, ReportScenario scenario, List<TraceLine> lines) {
         if (!tenant.equals(TenantLimit.OTHERS)
@@ -272,6 +294,12 @@ final class WhatIfCommand implements Callable<Integer> {
 
     private static List<String> describe(Result result) {
         TextTable table = new TextTable("", AS_IT_IS + ">", "edited>", "change>");
+        if (result.asItIs().summary().timeliness() != null
+                || result.edited().summary().timeliness() != null) {
+            row(table, result, "missed, % of queries", side -> side.summary().missedQueriesPercent());
+            row(table, result, "missed, % of value", side -> side.summary().missedPercent());
+            row(table, result, "work on time, %", side -> side.summary().workOnTimePercent());
+        }
         row(table, result, "refused, % of queries", side -> side.summary().refusedQueriesPercent());
         row(table, result, "refused, % of value", side -> side.summary().refusedPercent());
         Stream.of(result.asItIs(), result.edited())

@@ -9,6 +9,7 @@ import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Quota;
 import dev.tollgate.model.Reasons;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -48,7 +49,7 @@ final class Wording {
     static String outcome(Decision decision) {
         return decision instanceof Decision.Admission admission
                 ? "admitted at " + String.join(", ", sites(admission.placement())) + ", with a transfer bill of $"
-                        + number(admission.placement().usd())
+                        + number(admission.placement().usd()) + terms(admission.placement())
                 : "rejected as " + ((Decision.Rejection) decision).reason();
     }
 
@@ -69,10 +70,13 @@ final class Wording {
         return name.isEmpty() ? "input " + index : name;
     }
 
-    /** From millicores, kbit/s or millionths of a dollar. */
+    /** From millicores, kbit/s, queries or millionths of a dollar. */
     static String amount(String resource, long amount) {
         if (BillingPeriod.of(resource) != null) {
             return "$" + number(amount / 1e6);
+        }
+        if (Quota.of(resource) == Quota.RUNNING) {
+            return "%,d %s".formatted(amount, amount == 1 ? "query" : "queries");
         }
         boolean bandwidth = resource.contains(">") || resource.startsWith("bandwidth:");
         return bandwidth ? number(amount / 1e6) + " Gbit/s" : number(amount / 1e3) + " cores";
@@ -117,6 +121,12 @@ final class Wording {
         return whole == 0 ? "-" : "%.0f%%".formatted(100.0 * part / whole);
     }
 
+    /** Only full speed reads as 100%, and only a standstill as 0%. */
+    static String speed(double share) {
+        long percent = Math.round(100 * share);
+        return (share == 0 || share == 1 ? percent : Math.min(99, Math.max(1, percent))) + "%";
+    }
+
     /** Three significant digits, but every digit before the point. */
     static String number(double value) {
         return Math.abs(value) >= 100 || !Double.isFinite(value)
@@ -127,6 +137,13 @@ final class Wording {
                                 .round(new MathContext(3))
                                 .stripTrailingZeros()
                                 .toPlainString();
+    }
+
+    private static String terms(Placement placement) {
+        Placement.Deadline deadline = placement.deadline();
+        String within = deadline == null ? "" : ", to finish within " + number(deadline.finishWithinS()) + " s";
+        String floor = placement.floor() == 0 ? ", on spare alone" : ", with a floor of " + speed(placement.floor());
+        return placement.paced() ? within + (placement.preemptible() != null ? ", as preemptible work" : floor) : "";
     }
 
     private static List<String> parts(Placement placement, @Nullable Query query) {

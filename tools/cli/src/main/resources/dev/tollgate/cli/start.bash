@@ -61,6 +61,7 @@ if [ -r /proc/self/environ ]; then _tollgate_find_repairs; fi
 _tollgate_read <"$_tollgate_folder/variables" || exit
 unset TOLLGATE_PLACEMENT
 export "${_tollgate_words[@]}" TOLLGATE_PLACEMENT_FILE="$_tollgate_folder/placement.json" TOLLGATE_DOWN_FILE="$_tollgate_folder/down.txt"
+export TOLLGATE_SPEED_FILE="$_tollgate_folder/speed.json"
 
 _tollgate_read <"$_tollgate_folder/words" || exit
 _tollgate_command=("${_tollgate_words[@]}")

@@ -21,7 +21,7 @@ class ArchiveIT {
                         .resolve("tools/cli/target/" + name + ".tar.gz")
                         .toFile()
                         .length())
-                .isLessThan(70_000_000);
+                .isLessThan(80_000_000);
         assertThat(folder.resolve(name + "/notices/THIRD-PARTY.txt")).content().contains("RocksDB", "Vert.x", "Ratis");
         try (Launch demo =
                 new Launch(folder, Stream.of(folder.resolve(name + "/bin/tollgate"), "demo", "--seconds", 18))) {

@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.audit.Outage;
 import dev.tollgate.client.ClientClock;
+import dev.tollgate.client.ClientOptions;
+import dev.tollgate.client.TollgateClient;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.Event;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
@@ -15,6 +19,7 @@ import dev.tollgate.testbed.cluster.Options;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
@@ -90,6 +95,44 @@ class LoadIT {
         assertThat(report.get("sent").asInt()).isBetween(9 * PER_SECOND, 59 * PER_SECOND);
         assertThat(Stream.of("/failed", "/violations", "/audit/checked/still_held"))
                 .allMatch(figure -> report.at(figure).asInt(-1) == 0);
+    }
+
+    /** The floor is about 1%, at which the query would need 100 s. The site's spare is half of what it wants. */
+    @Test
+    void aQueryWithADeadlineRunsOnSpareForAsLongAsItsSpeedsImply() throws Exception {
+        try (TollgateClient client = TollgateClient.connect(
+                ClientOptions.of(cluster.nodes().at("a").get(0).url()))) {
+            for (int run = 0; run < 10; run++) {
+                client.submit(patientAtA("past" + run, 1)).join();
+                client.complete("past" + run + "@a", new Actual(null, null).withFullSpeedS(1))
+                        .join();
+            }
+            client.submit(patientAtA("half", 50).withFinishWithinS(null).withLeaseS(170))
+                    .join();
+            Files.writeString(folder.resolve("spare.jsonl"), Json.text(new TraceLine(0, 1, patientAtA("slowed", 100))));
+            tollgate("load", "--trace", "spare.jsonl", "--report", "spare.json", "--drain", 60)
+                    .expect(0);
+            client.complete("half@a", null).join();
+
+            assertThat(report("spare").at("/deadlines/outcomes/on_time").asInt())
+                    .isEqualTo(1);
+            String cell = cluster.charter().cells().get(0).name();
+            long last = client.capacity().join().cells().get(0).seq();
+            List<Instant> times = client.events(cell, Math.max(0, last - 100)).join().stream()
+                    .filter(event -> Json.text(event).contains("slowed@a"))
+                    .map(Event::time)
+                    .toList();
+            assertThat(Duration.between(times.get(0), times.get(1))).isGreaterThan(Duration.ofMillis(1900));
+        }
+    }
+
+    private static Query patientAtA(String id, double cores) {
+        Input input = new Input("", List.of("a"), 0, cores, 0, true, null, List.of("a"));
+        return Query.of(id + "@a", 1, List.of(input))
+                .withTenant("patient")
+                .withValue(1e9)
+                .withMaxWaitS(60)
+                .withFinishWithinS(100.0);
     }
 
     @Test

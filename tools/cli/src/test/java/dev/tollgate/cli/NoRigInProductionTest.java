@@ -15,8 +15,8 @@ import org.junit.jupiter.api.Test;
 
 /** What runs in production needs nothing from {@code testing/}. */
 class NoRigInProductionTest {
-    private static final DescribedPredicate<JavaClass> RIG =
-            resideInAnyPackage("dev.tollgate.testbed..", "dev.tollgate.simulation..", "dev.tollgate.ports..");
+    private static final DescribedPredicate<JavaClass> RIG = resideInAnyPackage(
+            "dev.tollgate.testbed..", "dev.tollgate.simulation..", "dev.tollgate.ports..", "dev.tollgate.testing..");
     private static final JavaClasses ALL = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
             .importPackages("dev.tollgate");

@@ -50,8 +50,16 @@ class TenantsIT {
     private static final TenantLimit OTHERS = new TenantLimit("*", 8.0, null, null);
     private static final TenantLimit PROMISED =
             new TenantLimit("promised", null, null, null, null, null, null, null, 0.2, Map.of("b", 40.0));
-    private static final Topology LIMITED =
-            TwoRegions.withTenants(TwoRegions.TOPOLOGY, ETL, MOVER, OTHERS, BIDDER, PROMISED);
+    private static final Topology LIMITED = TwoRegions.withTenants(
+            TwoRegions.TOPOLOGY,
+            ETL,
+            MOVER,
+            OTHERS,
+            BIDDER,
+            PROMISED,
+            TenantLimit.named("finance").maxRunning(3).build(),
+            TenantLimit.named("team0").parent("finance").build(),
+            TenantLimit.named("team1").parent("finance").maxRunS(500.0).build());
 
     /** For queries that must be admitted, since a probe or a loan that comes late rightly gets an impatient one refused. */
     private static final double PATIENT_S = 120;
@@ -128,12 +136,46 @@ class TenantsIT {
             return now.minusSeconds(5).getMonth() == now.plusMinutes(1).getMonth();
         });
         for (int i = 0; i < 3; i++) {
+<<<<<<< HEAD
             Query moving = transfer("spend" + i, i).withTenant("promised").withMaxWaitS(PATIENT_S);
+||||||| constructed merge base
+            Query moving = transfer("spend" + i, i).withTenant("promised").withMaxWaitS(10);
+=======
+            Query moving = transfer("spend" + i, i)
+                    .withTenant("promised")
+                    .withMaxWaitS(10)
+                    .withLabels(Map.of("cost center", "R&D"));
+>>>>>>> 55539368
             assertThat(await(client.submit(moving)).mayRun()).isTrue();
             await(client.complete(moving.id(), null));
         }
         assertThat(reason(transfer("spent", 1).withTenant("promised").withMaxWaitS(2)))
                 .isEqualTo(Reasons.OVER_BUDGET);
+    }
+
+    @Test
+    @Order(4)
+    void aDepartmentsLimitBindsItsTeamsAndNoRunningTenantJoinsIt() throws Exception {
+        List<QueryRecord> held = race(i -> compute("team" + i, "team" + i / 2 % 2, i), 3);
+
+        assertThat(tollgate("topology", "show").expect(0))
+                .containsPattern("finance +max_running +3 queries")
+                .containsPattern("team1 +parent +finance");
+        held.forEach(one -> await(client.cancel(one.id())));
+        QueryRecord capped = await(client.submit(compute("short", "team1", 0).withMaxWaitS(120)));
+        assertThat(capped.lease().remainingS()).isLessThan(500);
+        await(client.cancel(capped.id()));
+
+        assertThat(await(client.submit(compute("busy", "bidder", 1).withMaxWaitS(120)))
+                        .mayRun())
+                .isTrue();
+        TenantLimit[] joined = LIMITED.tenants().stream()
+                .map(one ->
+                        one.equals(BIDDER) ? one.toBuilder().parent("finance").build() : one)
+                .toArray(TenantLimit[]::new);
+        Documents.write(folder.resolve("joined.json"), TwoRegions.withTenants(LIMITED, joined));
+        assertThat(tollgate("topology", "apply", "joined.json").expect(2))
+                .contains("tenants[3].parent", "under the quota running:finance");
     }
 
     @Test
@@ -150,7 +192,18 @@ class TenantsIT {
                 .extracting(row -> row.path("place").asText())
                 .containsExactly("", "b>a");
         tollgate("usage", "--by", "tenant", "--out", "usage.csv").expect(0);
+<<<<<<< HEAD
         assertThat(Files.readString(folder.resolve("usage.csv"))).contains("\"etl\",,6,18,");
+||||||| constructed merge base
+        assertThat(Files.readString(folder.resolve("usage.csv"))).contains("\"etl\",,6,16,");
+=======
+        assertThat(Files.readString(folder.resolve("usage.csv"))).contains("\"etl\",,6,16,");
+        tollgate("usage", "--by", "label:cost center", "--core-price", "*=1", "--out", "labels.csv")
+                .expect(0);
+        assertThat(Files.readAllLines(folder.resolve("labels.csv")))
+                .hasSize(3)
+                .anyMatch(line -> line.startsWith("\"label:cost center\",\"\",,3,0,") && line.contains("\"R&D\""));
+>>>>>>> 55539368
     }
 
     @Test

@@ -126,6 +126,21 @@ class TrinoTrial {
     }
 
     @Test
+    void aPreemptibleQueryIsKilledForAReservationAndTheAnalystReadsWhy() throws Exception {
+        JsonNode batch = trino.untilRows(trino.submit(LARGE, "X-Trino-Client-Tags", "tollgate-preemptible"));
+        Seen seen = trino.find(batch);
+        assertThat(admission(seen).decision().placement().rigid()).isTrue();
+
+        JsonNode urgent = trino.untilRows(trino.submit(LARGE));
+
+        assertThat(trino.find(urgent).site()).isEqualTo(seen.site());
+        await("the kill", () -> trino.find(batch).state().equals("FAILED"));
+        assertThat(trino.untilEnd(batch).at("/error/message").asText()).contains("preempted", "taken back");
+        awaitLease(seen, Lease.State.CANCELLED);
+        trino.cancel(urgent);
+    }
+
+    @Test
     void aStatementAboutATableGoesToItsAllowedSite() throws Exception {
         for (String sql :
                 List.of("SHOW STATS FOR tpch.sf1.nation", "DESCRIBE tpch.sf1.nation", "SHOW TABLES FROM tpch.sf1")) {

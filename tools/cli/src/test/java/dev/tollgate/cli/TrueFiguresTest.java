@@ -25,6 +25,8 @@ class TrueFiguresTest {
 
     private static final String WHOLE_SITE = """
             "compute_sites": ["a"], "inputs": [{"sites": ["a"], "gb": 0, "cores": 100}]""";
+    private static final String LARGE_TRANSFER = TRANSFER.replace("\"cores\": 1", "\"cores\": 100");
+    private static final String CAN_SLOW = "\"can_slow\": true, ";
 
     @TempDir
     Path folder;
@@ -39,13 +41,56 @@ class TrueFiguresTest {
     }
 
     @Test
-    void analysesThatCountOnlyFullSpeedRefuseDeadlines() throws IOException {
-        write("{name: etl, default_deadline: 2}", 3, index -> line(index, 20 * index, TRANSFER));
-        assertThat(onTrace("replay")).isZero();
-        assertThat(onTrace("replay", "--report=" + folder.resolve("timed.html")))
-                .isEqualTo(2);
-        assertThat(onTrace("what-if", "--max-cores=etl=600")).isEqualTo(2);
-        assertThat(onTrace("bound")).isEqualTo(2);
+    void withDeadlinesEveryRunIsJudgedOnWhatEndsInTime() throws IOException {
+        // Each needs 10 s of the whole site. In the 25 s that they have, two can end. With equal shares, only one does.
+        write("{name: etl, default_deadline: 2.5}", 4, index -> line(index, 0, CAN_SLOW + WHOLE_SITE));
+        Path speeds = folder.resolve("speeds.jsonl");
+        JsonNode report = report("replay", "--policy=smallest-first", "--speeds=" + speeds);
+        assertThat(report.get("totals").findValuesAsText("refused_percent"))
+                .containsExactly("50.0", "75.0", "50.0", "50.0");
+        assertThat(Files.readString(speeds)).contains("\"stop\":true");
+
+        JsonNode run = report.at("/runs/0");
+        assertThat(run.at("/summary/admitted").asInt()).isEqualTo(4);
+        assertThat(run.at("/periods/0/refused").asInt()).isEqualTo(2);
+        assertThat(run.at("/tracks/0/fills/0").asDouble()).isEqualTo(1);
+        assertThat(run.at("/obstacles/0/name").asText()).isEqualTo("a");
+        assertThat(report.at("/changes/best/0/description").asText()).startsWith("Enlarge the site a");
+    }
+
+    @Test
+    void theReportsBoundCountsDeadlines() throws IOException {
+        write("{name: etl, default_deadline: 2.5}", 4, index -> line(index, 0, CAN_SLOW + WHOLE_SITE));
+        // With the second of grace, 26 s of the 40 fit.
+        assertThat(report("replay").at("/bound/refused_percent").asDouble()).isBetween(30.0, 35.0);
+    }
+
+    @Test
+    void aQueryThatGivesUpPaysForWhatItHadDone() throws IOException {
+        // Four share b equally. Three give up after 13 s, with a third of their $1 spent, and the first then ends.
+        write("{name: etl, default_deadline: 2}", 4, index -> line(index, 0, CAN_SLOW + LARGE_TRANSFER));
+        JsonNode report = report("replay", "--policy=fair");
+        assertThat(report.at("/totals/0/usd").asDouble())
+                .isCloseTo(2, within(0.1))
+                .isCloseTo(report.at("/runs/0/periods/0/usd").asDouble(), within(1e-9));
+    }
+
+    @Test
+    void whatIfGivesDeadlinesAndAdvisesNoWaitBeyondThem() throws IOException {
+        write("", 140, index -> line(index, 5 * index, WHOLE_SITE));
+        JsonNode report = whatIf("--deadline=2");
+        assertThat(report.at("/runs/0/summary/timeliness/missed").asInt()).isGreaterThan(60);
+        assertThat(report.at("/runs/1/summary").hasNonNull("timeliness")).isFalse();
+        assertThat(report.at("/changes/tried").toString()).contains("site a").doesNotContain("max_wait_s");
+        assertThat(onTrace("what-if", "--deadline=0.5")).isEqualTo(2);
+    }
+
+    @Test
+    void adviceCountsALateQueryAsRefused() throws IOException {
+        write("", 2, this::lateIfSecond);
+        JsonNode advice = advise(catalog("{name: t, sites: [a], gb: 10, days: 2, gb_per_day: 1}"));
+        assertThat(advice.at("/today/refused_percent").asDouble()).isEqualTo(50);
+        assertThat(replay(folder.resolve("trace.jsonl"))).containsOnly("admit");
     }
 
     @Test
@@ -442,6 +487,12 @@ class TrueFiguresTest {
         assertThat(onTrace("advise", "--catalog=" + catalog, "--disk-gb=100", "--out=" + out))
                 .isZero();
         return Json.STRICT.readTree(out.toFile());
+    }
+
+    /** Of two that come together, the second starts after 10 s, in time for its plan, and ends past its deadline. */
+    private String lateIfSecond(int index) {
+        return line(index, 0, "\"finish_within_s\": 16, \"can_slow\": false, " + LARGE_TRANSFER)
+                .replace("\"duration_s\": 10", "\"duration_s\": 5");
     }
 
     private JsonNode whatIf(String... edits) throws IOException {

@@ -13,6 +13,9 @@ import java.util.stream.Collectors;
 public record ClusterFile(List<Node> nodes) {
     public static final String NAME = "cluster.json";
 
+    /** The file beside it that each writer locks. */
+    public static final String LOCK = "lock";
+
     /**
      * One process. The emulated WAN has the role {@code wan}, and an empty site and cell.
      *
@@ -21,6 +24,10 @@ public record ClusterFile(List<Node> nodes) {
     public record Node(String name, String role, String site, String cell, long pid, String url, String dataDir) {
         /** Until it starts. It is above every real pid, since {@code kill} takes 0 and below to mean whole groups. */
         public static final long NO_PID = Integer.MAX_VALUE;
+
+        public static final String REPLICA = "replica";
+        public static final String STANDBY = "standby";
+        public static final String REPLACED = "replaced";
 
         public static Node notStarted(Member member, String url, String dataDir) {
             return new Node(member.name(), member.roleName(), member.site(), member.cell(), NO_PID, url, dataDir);
@@ -36,7 +43,16 @@ public record ClusterFile(List<Node> nodes) {
 
         /** Whether its URL serves the HTTP interface. */
         public boolean serves() {
-            return role.equals("replica") || role.equals("agent");
+            return keepsLog() || role.equals("agent");
+        }
+
+        /** Whether it is one of a cell's replicas, with a vote or without. */
+        public boolean keepsLog() {
+            return role.equals(REPLICA) || role.equals(STANDBY) || role.equals(REPLACED);
+        }
+
+        public Node withRole(String now) {
+            return new Node(name, now, site, cell, pid, url, dataDir);
         }
     }
 

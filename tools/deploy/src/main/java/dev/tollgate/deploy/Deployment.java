@@ -53,7 +53,13 @@ public record Deployment(
     }
 
     static Deployment found(
-            ClusterConfig founding, Hosts hosts, int workers, @Nullable Exposure exposure, int port, String dataDir) {
+            ClusterConfig founding,
+            Founding asked,
+            Hosts hosts,
+            int workers,
+            @Nullable Exposure exposure,
+            int port,
+            String dataDir) {
         return new Deployment(
                         founding,
                         founding,
@@ -65,7 +71,7 @@ public record Deployment(
                         port,
                         dataDir,
                         List.of())
-                .with(founding.topology(), Founding.DEFAULT, hosts, workers, exposure);
+                .with(founding.topology(), asked, hosts, workers, exposure);
     }
 
     Deployment with(Topology topology, Founding asked, Hosts listed, int wanted, @Nullable Exposure exposed) {
@@ -86,13 +92,7 @@ public record Deployment(
                 port,
                 dataDir,
                 Seating.of(
-                        moved.applyTo(config),
-                        added,
-                        listed,
-                        Member.spread(wanted, founding),
-                        exposed != null,
-                        port,
-                        seats));
+                        config, moved, added, listed, Member.spread(wanted, founding), exposed != null, port, seats));
     }
 
     /** Whether the order would leave a replica with no host, which is right only once its cell is fenced. */
@@ -118,7 +118,7 @@ public record Deployment(
                 founding,
                 answer.charter(),
                 added.joining(latest, answer),
-                replicaSites,
+                replicaSites.joining(latest, answer),
                 hosts,
                 workers,
                 exposure,
@@ -151,7 +151,10 @@ public record Deployment(
                         .map(other -> peer(member, other))
                         .toList(),
                 new NodeConfig.Security(AUTHORITY_FILE, member.name() + ".pem", member.name() + ".key", TOKENS_FILE),
-                relay(member));
+                relay(member),
+                replicaSites.standbysFor(
+                        member, seats.stream().map(Seat::member).toList(), estate),
+                null);
     }
 
     private NodeConfig.@Nullable Relay relay(Member member) {

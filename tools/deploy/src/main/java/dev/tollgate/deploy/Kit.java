@@ -1,5 +1,6 @@
 package dev.tollgate.deploy;
 
+import dev.tollgate.deploy.layout.ArchiveChoice;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.formats.Documents;
@@ -101,6 +102,7 @@ public final class Kit {
      */
     public static Changes write(Path root, Order order, @Nullable TopologyView joining, Consumer<Changes> announce)
             throws IOException, GeneralSecurityException {
+<<<<<<< HEAD
         return write(root, order, joining, RunningCluster.UNREACHABLE, announce);
     }
 
@@ -108,6 +110,22 @@ public final class Kit {
     public static Changes write(
             Path root, Order order, @Nullable TopologyView joining, RunningCluster cluster, Consumer<Changes> announce)
             throws IOException, GeneralSecurityException {
+||||||| constructed merge base
+=======
+        return write(root, order, joining, null, announce);
+    }
+
+    /** Also gives every replica that archive. Null keeps the one that they have. */
+    public static Changes write(
+            Path root,
+            Order order,
+            @Nullable TopologyView joining,
+            @Nullable ArchiveChoice store,
+            Consumer<Changes> announce)
+            throws IOException, GeneralSecurityException {
+        NodeConfig.Archive archiveBefore = ArchiveChoice.settingIn(root);
+        NodeConfig.Archive archive = store == null ? archiveBefore : store.setting();
+>>>>>>> 55539368
         Path state = root.resolve("deployment.json");
         Deployment before = Files.exists(state) ? Documents.read(state, Deployment.class) : null;
         if (before == null && joining != null) {
@@ -124,16 +142,21 @@ public final class Kit {
             kit.revokeVanished(before, deployment);
         }
         kit.removeAllBut(deployment);
-        kit.writeAll(deployment, before == null);
+        kit.writeAll(deployment, archive, before == null);
+        kit.handOutCredentials(deployment, store);
         List<Seat> toStop = new ArrayList<>(without(old, deployment.seats()));
         List<Seat> toStart = new ArrayList<>(without(deployment.seats(), old));
         List<Seat> founders = toStart.stream()
                 .filter(seat -> seat.member().replica()
+                        && !seat.member().standby()
                         && old.stream().noneMatch(one -> one.member().sharesLogWith(seat.member())))
                 .toList();
         kit.issueTickets(old, founders);
         for (Seat kept : without(deployment.seats(), toStart)) {
-            if (before != null && ConfigFile.needsRestart(before.config(kept), deployment.config(kept))) {
+            if (before != null
+                    && ConfigFile.needsRestart(
+                            ArchiveChoice.giveTo(before.config(kept), archiveBefore),
+                            ArchiveChoice.giveTo(deployment.config(kept), archive))) {
                 toStop.add(kept);
                 toStart.add(kept);
             }
@@ -142,6 +165,9 @@ public final class Kit {
         String ownFolder = deployment.dataDir().equals(DEFAULT_DATA_DIR) ? null : deployment.dataDir();
         Changes changes = new Changes(toStart, toStop, digests.changedSince(announced), founders, ownFolder);
         announce.accept(changes);
+        if (archive != null) {
+            kit.putJson(root.resolve(ArchiveChoice.FILE), archive);
+        }
         kit.putJson(state, deployment);
         kit.putJson(root.resolve(DIGESTS_FILE), digests);
         return changes;
@@ -191,6 +217,7 @@ public final class Kit {
         }
         return Deployment.found(
                 order.founding().charter(order.topology()),
+                order.founding(),
                 order.hosts(),
                 Objects.requireNonNullElse(order.workers(), 0),
                 order.exposure(),
@@ -224,14 +251,31 @@ public final class Kit {
                 order.exposure() == null ? before.exposure() : order.exposure());
     }
 
-    private void writeAll(Deployment deployment, boolean founding) throws IOException, GeneralSecurityException {
+    private void handOutCredentials(Deployment deployment, @Nullable ArchiveChoice store) throws IOException {
+        Path kept = root.resolve(ArchiveChoice.CREDENTIALS_FILE);
+        if (store != null && store.credentials() != null) {
+            put(kept, store.credentials());
+        }
+        for (Seat seat : deployment.seats()) {
+            if (seat.member().replica() && Files.exists(kept)) {
+                put(folderOf(seat).resolve(ArchiveChoice.CREDENTIALS_FILE), Files.readString(kept));
+            }
+        }
+    }
+
+    private void writeAll(Deployment deployment, NodeConfig.@Nullable Archive archive, boolean founding)
+            throws IOException, GeneralSecurityException {
         if (founding) {
             writeSecrets();
         }
         Authority authority = Authority.read(root.resolve(Deployment.AUTHORITY_FILE), root.resolve("authority.key"));
         Tokens.read(root.resolve(Deployment.TOKENS_FILE)); // A broken file must not reach the hosts.
         for (Seat seat : deployment.seats()) {
-            writeNode(deployment.config(seat), folderOf(seat), deployment.names(seat), authority);
+            writeNode(
+                    ArchiveChoice.giveTo(deployment.config(seat), archive),
+                    folderOf(seat),
+                    deployment.names(seat),
+                    authority);
         }
         if (deployment.workers() > 0) {
             issue(DRIVER, root, List.of(DRIVER), authority);

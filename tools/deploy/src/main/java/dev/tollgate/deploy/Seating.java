@@ -2,6 +2,7 @@ package dev.tollgate.deploy;
 
 import dev.tollgate.deploy.layout.AddedCells;
 import dev.tollgate.deploy.layout.Member;
+import dev.tollgate.deploy.layout.ReplicaSites;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.transport.NodeConfig.Role;
@@ -27,6 +28,7 @@ final class Seating {
 
     static List<Seat> of(
             ClusterConfig config,
+            ReplicaSites replicaSites,
             AddedCells added,
             Hosts hosts,
             IntUnaryOperator workers,
@@ -34,11 +36,37 @@ final class Seating {
             int basePort,
             List<Seat> before) {
         Seating seating = new Seating(hosts, basePort);
+<<<<<<< HEAD
         List<Member> members = Member.of(config, site -> AGENTS_PER_SITE, workers, relays).stream()
                 .filter(member -> !added.fenced(member))
                 .filter(member ->
                         member.replica() || !hosts.at(member.site()).isEmpty()) // Only a retired site has none.
                 .toList();
+||||||| constructed merge base
+        List<Member> members =
+                Member.of(
+                                config,
+                                site -> Math.min(AGENTS_PER_SITE, hosts.at(site).size()),
+                                workers,
+                                relays)
+                        .stream()
+                        .filter(member -> !added.fenced(member))
+                        .filter(member ->
+                                member.replica() || !hosts.at(member.site()).isEmpty()) // Only a retired site has none.
+                        .toList();
+=======
+        List<Member> members = Member.of(
+                        config,
+                        replicaSites,
+                        site -> Math.min(AGENTS_PER_SITE, hosts.at(site).size()),
+                        workers,
+                        relays)
+                .stream()
+                .filter(member -> !added.fenced(member))
+                .filter(member ->
+                        member.replica() || !hosts.at(member.site()).isEmpty()) // Only a retired site has none.
+                .toList();
+>>>>>>> 55539368
         for (Seat seat : before) {
             // By name, since an agent stays where it is when its site moves to another cell.
             members.stream()

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.deploy.layout.ArchiveChoice;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Founding;
+import dev.tollgate.deploy.layout.Resilience;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Amendment;
@@ -226,6 +228,25 @@ class KitTest {
 
         asked = Founding.DEFAULT;
         assertThat(write(six).changedHosts()).isEmpty();
+    }
+
+    @Test
+    void standbysGetNoFoundingTicketAndMoreAreAddedWithoutARestart() throws Exception {
+        asked = new Founding(null, null, Map.of(), new Resilience(null, 1, null));
+        Kit.Changes founded = write("a", "b", "c");
+        assertThat(founded.toStart()).extracting(Seat::name).contains("all-standby-1");
+        assertThat(founded.founders()).hasSize(3);
+
+        asked = new Founding(null, null, Map.of(), new Resilience(null, 2, null));
+        Kit.Changes more = write("a", "b", "c");
+        assertThat(more.toStart()).extracting(Seat::name).containsExactly("all-standby-2");
+        assertThat(more.toStop()).isEmpty();
+        NodeConfig.Standbys told = config(founded.founders().get(0)).standbys();
+        assertThat(told.names()).containsExactly("all-standby-1", "all-standby-2");
+        assertThat(told.replaceAfterS()).isEqualTo(300);
+
+        asked = Founding.DEFAULT;
+        assertThat(write("a", "b", "c").changedHosts()).isEmpty();
     }
 
     @Test
@@ -505,6 +526,22 @@ class KitTest {
             tls.trustManager().checkClientTrusted(chain("2001:db8::1/c-agent-1"), "EC");
             assertThatThrownBy(() -> tls.trustManager().checkClientTrusted(chain("../lost"), "EC"))
                     .hasMessageContaining("revoked");
+        }
+    }
+
+    @Test
+    void anArchiveRestartsOnlyTheReplicasAndIsKeptByLaterRuns() throws Exception {
+        Topology topology = new Topology(List.of(new Site("a", "r", 1, 8)), List.of());
+        Hosts hosts = new Hosts(Map.of("a", sites.get("a")), Map.of(), false);
+        Kit.Order order = new Kit.Order(topology, hosts, Founding.DEFAULT, null, null, null, null);
+        List<Seat> replicas = Kit.write(out, order).founders();
+
+        Kit.Changes added = Kit.write(out, order, null, new ArchiveChoice("s3://old", "keys"), changes -> {});
+
+        assertThat(added.toStop()).isEqualTo(replicas);
+        assertThat(Kit.write(out, order).changedHosts()).isEmpty();
+        for (Seat replica : replicas) {
+            assertThat(Path.of(config(replica).archive().credentialsFile())).hasContent("keys");
         }
     }
 

@@ -16,7 +16,7 @@ import java.util.Locale;
 public record Timeliness(
         long missed, double missedPercent, double lateWithFloorPercent, double workPercent, double usd) {
     /** For the decision, and for a floor to take effect. */
-    private static final double GRACE_S = 1;
+    public static final double GRACE_S = 1;
 
     /**
      * One that needs longer than its deadline even at full speed is on time if it had full speed.

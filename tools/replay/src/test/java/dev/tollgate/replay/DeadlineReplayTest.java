@@ -49,6 +49,8 @@ class DeadlineReplayTest {
         final Map<String, TreeMap<Double, Double>> changesBySite = new HashMap<>();
         int onSpareAlone;
         int belowFloor;
+        int rigidSlowed;
+        int rigidStopped;
 
         @Override
         public void decided(TraceLine line, Decision decision, double atS) {
@@ -62,13 +64,16 @@ class DeadlineReplayTest {
         @Override
         public void speedChanged(TraceLine line, double speed, double atS) {
             Run run = runs.get(line.query().id());
+            rigidSlowed += run.placement.rigid() && speed != 1 && (speed > 0 || run.speed > 0) ? 1 : 0;
             belowFloor += speed < run.placement.floor() ? 1 : 0;
             set(run, speed, atS);
         }
 
         @Override
         public void stopped(TraceLine line, double atS) {
-            set(runs.get(line.query().id()), 0, atS);
+            Run run = runs.get(line.query().id());
+            rigidStopped += run.placement.rigid() && run.speed == 1 ? 1 : 0;
+            set(run, 0, atS);
         }
 
         double fullest() {
@@ -122,6 +127,35 @@ class DeadlineReplayTest {
         assertThat(without.timeliness()).isNull();
         assertThat(with.timeliness().missedPercent()).isLessThan(without.refusedPercent());
         assertThat(with.timeliness().lateWithFloorPercent()).isLessThan(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3})
+    void preemptibleWorkThatCannotSlowIsStoppedAndNeverSlowedOrPaused(long seed) {
+        Random random = new Random(seed);
+        List<TraceLine> mixed = trace(seed, 0.5).stream()
+                .map(line -> random.nextBoolean()
+                        ? line
+                        : new TraceLine(
+                                line.atS(),
+                                line.runsS(),
+                                line.query().withPreemptible(true).withCanSlow(random.nextBoolean())))
+                .toList();
+
+        Watch watch = checkSpeeds(mixed);
+
+        assertThat(watch.rigidSlowed).isZero();
+        assertThat(watch.rigidStopped).isPositive();
+    }
+
+    @Test
+    void stoppedWorkCountsAsMissedThoughNoQueryHasADeadline() {
+        Query job = Query.of("job@a", 60, List.of(new Input("", List.of("a"), 0, 90, 0, false, null, List.of("a"))));
+        List<TraceLine> trace = List.of(
+                new TraceLine(0, 60, job.withPreemptible(true).withCanSlow(false)),
+                new TraceLine(5, 60, job.withId("urgent@a")));
+
+        assertThat(replay(trace, ReplayObserver.NONE).timeliness().missed()).isEqualTo(1);
     }
 
     private static Watch checkSpeeds(List<TraceLine> trace) {

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.Custody;
-import dev.tollgate.ledger.Fences;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Spending;
 import dev.tollgate.ledger.Terms;
@@ -101,13 +100,13 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
     /** What this cell answers for under the old index: its reservations, and its loans if it was the owner. */
     long ownUse() {
         int index = move().from();
-        return ledger.reserved()[index]
+        return ledger.reserved(index)
                 + (move().formerOwner() == ledger.cell() ? ledger.loans().outstanding(index) : 0);
     }
 
     /** Its reservations alone. */
     long ownReserved() {
-        return ledger.reserved()[move().from()];
+        return ledger.reserved(move().from());
     }
 
     /** Whether the living cell says that it holds nothing under the old index, which must be logged to outlast its loss. */
@@ -237,18 +236,12 @@ record Handover(LedgerView ledger, int number, IntFunction<Message.@Nullable Gos
         return IntStream.range(number, moves.size())
                 .filter(later -> ledger.estate().successor(moves.get(later).from()) == heir())
                 .mapToObj(this::closing)
-                .noneMatch(closing -> closing != null && ledger.clockMs() >= runOutAtMs(cell, closing));
+                .noneMatch(closing -> closing != null && ledger.clockMs() >= closing.runOutAtMs(cell, ledger.fences()));
     }
 
     private boolean hasVacated(int cell) {
         Custody.Closing closing = closing(number);
         return closing != null && closing.vacated().contains(cell);
-    }
-
-    private long runOutAtMs(int fenced, Custody.Closing closing) {
-        return Fences.runOutAtMs(
-                Math.max(ledger.fences().atMs()[fenced], closing.sinceMs()),
-                closing.move().leasesEndInS(fenced));
     }
 
     private Custody.@Nullable Closing closing(int move) {

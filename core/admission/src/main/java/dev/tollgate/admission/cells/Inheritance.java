@@ -28,6 +28,11 @@ final class Inheritance {
 
     private int uncommitted;
 
+    // By move. They go to every cell, and change only with a commit.
+    private long[] ownUse = {};
+    private long[] ownReserved = {};
+    private @Nullable LedgerView countedIn;
+
     Inheritance(LeaderContext context) {
         this.context = context;
         states = context.states();
@@ -79,16 +84,26 @@ final class Inheritance {
         return timed;
     }
 
+    @SuppressWarnings("ReferenceEquality")
     Message.Status status(Lineage.@Nullable Mark seen) {
         LedgerView ledger = states.ledger();
+<<<<<<< HEAD
         List<Message.SignedOver> signedOver = Handover.signedOverFrom(ledger);
+||||||| constructed merge base
+=======
+        if (countedIn != ledger) {
+            countedIn = ledger;
+            ownUse = byMove(Handover::ownUse);
+            ownReserved = byMove(Handover::ownReserved);
+        }
+>>>>>>> 55539368
         return new Message.Status(
                 ledger.progress().lineage(),
                 ledger.lastSeq(),
                 seen,
-                byMove(Handover::ownUse),
+                ownUse,
                 bounds,
-                byMove(Handover::ownReserved),
+                ownReserved,
                 context.peers().heard(),
                 ledger.provenDate() == null ? null : BillingPeriod.DAY.at(ledger.earliestDateMs()),
                 ledger.estate().cellCount(),

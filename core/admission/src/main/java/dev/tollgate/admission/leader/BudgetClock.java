@@ -12,12 +12,10 @@ import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.DateBounds;
 import dev.tollgate.ledger.Entry;
-import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.ledger.ProvenDate;
 import dev.tollgate.ledger.Spending;
 import dev.tollgate.model.Capability;
 import java.time.Duration;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -169,6 +167,6 @@ final class BudgetClock {
     }
 
     private Stream<ResourceState> budgets() {
-        return IntStream.range(0, states.count()).mapToObj(states::get).filter(state -> state.rule == LoanRule.BUDGET);
+        return states.budgets().stream();
     }
 }

@@ -5,6 +5,7 @@ import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Silences;
 import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Decision;
 import java.util.HashMap;
 import java.util.Map;
@@ -25,6 +26,9 @@ public final class StallDetector {
 
     /** By silent resource. */
     private final Map<Integer, Integer> silentReviews = new HashMap<>();
+
+    /** By silent cell, for its quotas and pools. */
+    private final Map<Integer, Integer> silentOwnerReviews = new HashMap<>();
 
     private long reviewedAt;
     private long stalledAt = Timeline.LONG_AGO;
@@ -54,6 +58,7 @@ public final class StallDetector {
         if (time.now() - reviewedAt > period + STALL || lateEchoes > promptEchoes || queueDelay > STALL) {
             stalledAt = time.now();
         }
+<<<<<<< HEAD
         for (int resource = 0; resource < states.count(); resource++) {
             ResourceState state = states.get(resource);
             if (state.reachable() && !state.ownerSilent() && state.stranded() == 0) {
@@ -63,10 +68,42 @@ public final class StallDetector {
             } else if (promptEchoes > lateEchoes) {
                 silentReviews.merge(resource, 1, Integer::sum);
             }
+||||||| constructed merge base
+        for (int resource = 0; resource < states.count(); resource++) {
+            ResourceState state = states.get(resource);
+            if (state.reachable() && !state.ownerSilent()) {
+                if (!silentReviews.isEmpty()) {
+                    silentReviews.remove(resource);
+                }
+            } else if (promptEchoes > lateEchoes) {
+                silentReviews.merge(resource, 1, Integer::sum);
+            }
+=======
+        for (ResourceState state : states.sitesAndLinks()) {
+            count(silentReviews, state.index, !state.reachable() || state.ownerSilent());
+        }
+        for (int cell = 0; cell < states.estate().cellCount(); cell++) {
+            ResourceState[] owned = states.ownedBy(cell);
+            count(silentOwnerReviews, cell, owned.length > 0 && owned[0].ownerSilent());
+>>>>>>> 55539368
         }
         reviewedAt = time.now();
         promptEchoes = 0;
         lateEchoes = 0;
+    }
+
+    private void count(Map<Integer, Integer> reviews, int subject, boolean silent) {
+        if (silent && promptEchoes > lateEchoes) {
+            reviews.merge(subject, 1, Integer::sum);
+        } else if (!silent && !reviews.isEmpty()) {
+            reviews.remove(subject);
+        }
+    }
+
+    private int silentReviewsOf(ResourceState state) {
+        return state.rule == LoanRule.SITE_OR_LINK
+                ? silentReviews.getOrDefault(state.index, 0)
+                : silentOwnerReviews.getOrDefault(state.resource().owner(), 0);
     }
 
     /** Whether a refusal as unreachable may be the fault of this leader's load, and so must not be recorded. */
@@ -75,8 +112,7 @@ public final class StallDetector {
         return stalled
                 && (unreachable.blockedBy().isEmpty()
                         || unreachable.blockedBy().stream()
-                                .anyMatch(
-                                        blocker -> silentReviews.getOrDefault(states.named(blocker.resource()).index, 0)
-                                                < REVIEWS_UNTIL_DOWN));
+                                .anyMatch(blocker ->
+                                        silentReviewsOf(states.named(blocker.resource())) < REVIEWS_UNTIL_DOWN));
     }
 }

@@ -3,20 +3,26 @@ package dev.tollgate.admission.loans;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Peer;
+import dev.tollgate.admission.state.Receipts;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LoanRule;
-import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+<<<<<<< HEAD
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+||||||| constructed merge base
+=======
+import java.util.stream.IntStream;
+>>>>>>> 55539368
 import org.jspecify.annotations.Nullable;
 
 /** The borrower's end of a {@link Loan}. It says what it needs, logs what it is lent, and returns what it may not keep idle. */
@@ -24,18 +30,28 @@ public final class BorrowedLoan extends Loan {
     /** A float is kept for this long after the resource was last booked. */
     private static final long WARM_TIME = 60 * Timeline.SECOND;
 
+    // The columns of the demand.
+    private static final int RETURNED = 0;
+    private static final int NEED = 1;
+    private static final int LACKING = 2;
+    private static final int WARM = 3;
+
     private final LoanTerm term;
     private final Runnable onCoverChange;
 
-    /** By line, the need that the owner was last asked to meet. */
-    private long[] needAsked = {};
+    // Sets of lines, so that nothing routine walks all the owner's resources.
+    private final BitSet toldWarm = new BitSet();
+    private final BitSet heldOrNeeded = new BitSet();
+    private final BitSet sharesOutOfDate = new BitSet();
 
     private long lapsesProposed;
+    private long sweptAt;
 
     /** What may be spent of a budget changes with it. */
     BorrowedLoan(LeaderContext context, Peer owner, SignOvers signOvers, Runnable onCoverChange) {
         super(context, owner, owner.cell, context.states().cell());
         this.onCoverChange = onCoverChange;
+        sweptAt = context.time().now();
         term = new LoanTerm(
                 context,
                 owner,
@@ -47,7 +63,8 @@ public final class BorrowedLoan extends Loan {
                 this::recountAll);
         for (ResourceState resource : resources()) {
             // The last leader had use for it. Handing it back would make the election's backlog borrow it anew.
-            if (outstanding(resource) > 0) {
+            // A quota is lent whether it is used or not, and its owner remembers the use.
+            if (outstanding(resource) > 0 && (resource.rule != LoanRule.QUOTA || resource.reserved() > 0)) {
                 resource.markBooked(context.time().now());
             }
         }
@@ -60,6 +77,11 @@ public final class BorrowedLoan extends Loan {
     /** Until when the owner will leave out what the lease holds, on this leader's clock. */
     public long safeUntil(HeldLease lease) {
         return term.safeUntil(lease);
+    }
+
+    /** The same, for what is not pinned. */
+    public long termEndsAt() {
+        return term.endsAt();
     }
 
     /** Has the owner asked for a term as soon as may be. */
@@ -98,14 +120,32 @@ public final class BorrowedLoan extends Loan {
                 isAllUsable(resource, offer) ? Long.MAX_VALUE : openShare(resource),
                 offer == null ? 0 : offer.usedByOthers()[resource.line],
                 !state().followsNeed());
+        heldOrNeeded.set(resource.line, resource.onLoan() > 0 || resource.need() > 0);
+        if (resource.hasLostWorkers()) {
+            hearAgain(resource.line);
+        }
     }
 
+<<<<<<< HEAD
     private static long strandedIn(Message.@Nullable Offer offer, int line) {
         return offer == null || offer.stranded() == null ? 0 : offer.stranded()[line];
     }
 
     /** The earlier offer is null unless it is of the same version, and named the same resources as draining. */
     void hear(Message.Offer offer, Message.@Nullable Offer earlier) {
+||||||| constructed merge base
+    /** The earlier offer is null unless it is of the same version, and named the same resources as draining. */
+    void hear(Message.Offer offer, Message.@Nullable Offer earlier) {
+=======
+    @Override
+    void takeUpEstate() {
+        super.takeUpEstate();
+        reviewShares();
+    }
+
+    /** Takes the owner's whole offer, in which those lines may have changed, or any if they are null. */
+    void hear(Message.Offer offer, int @Nullable [] changed) {
+>>>>>>> 55539368
         Message.Grant grant = offer.term();
         // No counter may be logged without the write-off that came with it.
         if (grant != null
@@ -118,13 +158,14 @@ public final class BorrowedLoan extends Loan {
                             peer.cell,
                             grant.lapses(),
                             grant.lapsedToMs(),
-                            offer.lent(),
+                            offer.lent().clone(),
                             grant.returned(),
                             listed.isEmpty() ? null : listed),
                     onCoverChange);
         }
         boolean renewed = grant != null && term.takeUp(grant.request());
         review();
+<<<<<<< HEAD
         ResourceState[] resources = resources();
         Map<Integer, Message.Sought> sought = offer.sought() == null
                 ? Map.of()
@@ -145,24 +186,47 @@ public final class BorrowedLoan extends Loan {
                     || resource.hasLostWorkers()) {
                 recount(resource);
             }
+||||||| constructed merge base
+        ResourceState[] resources = resources();
+        for (int line = 0; line < Math.min(resources.length, offer.lent().length); line++) {
+            ResourceState resource = resources[line];
+            raiseLent(resource, offer.lent()[line]);
+            resource.setOwnerHolds(offer.holding() != null && offer.holding().contains(line));
+            if (earlier == null
+                    || earlier.usedByOthers()[line] != offer.usedByOthers()[line]
+                    || resource.hasLostWorkers()) {
+                recount(resource);
+            }
+=======
+        hearEach(changed, offer.lent().length, resource -> {
+            raiseLent(resource, offer.lent()[resource.line]);
+            recount(resource);
+>>>>>>> 55539368
             if (resource.onLoan() > resource.need() && surplus(resource, offer) > 0) {
                 resource.touch();
             }
-        }
+        });
         if (renewed && grant != null && grant.request().version() == states.version()) {
             openShares();
         }
     }
 
     void sweep() {
+        sweptAt = context.time().now();
         term.sweep();
         review();
+        for (int line = toldWarm.nextSetBit(0); line >= 0; line = toldWarm.nextSetBit(line + 1)) {
+            if (!isWarm(resources()[line])) {
+                told.mayHaveChanged(line);
+                hearAgain(line);
+            }
+        }
     }
 
     /** Asks at once if the need has risen past the loan, and returns what is left over. */
     void settle(ResourceState resource) {
         if (resource.lacking() > 0
-                && (resource.line >= needAsked.length || resource.need() != needAsked[resource.line])) {
+                && (told.get(resource.line, LACKING) == 0 || resource.need() != told.get(resource.line, NEED))) {
             peer.hurry();
         }
         Message.Offer offer = offerFor(resource);
@@ -171,6 +235,7 @@ public final class BorrowedLoan extends Loan {
         }
     }
 
+<<<<<<< HEAD
     Message.Demand demand() {
         ResourceState[] resources = resources();
         Loans committed = states.ledger().loans();
@@ -203,11 +268,59 @@ public final class BorrowedLoan extends Loan {
                 endings.put(resource.line, resource.endings());
                 resource.setEndings(List.of());
             }
+||||||| constructed merge base
+    Message.Demand demand() {
+        ResourceState[] resources = resources();
+        Loans committed = states.ledger().loans();
+        long[] returned = new long[resources.length];
+        long[] need = new long[resources.length];
+        long[] lacking = new long[resources.length];
+        long[] held = null;
+        boolean[] warm = new boolean[resources.length];
+        List<Message.Awaited> awaited = new ArrayList<>(0);
+        needAsked = new long[resources.length];
+        for (ResourceState resource : resources) {
+            returned[resource.line] = committed.returned(resource.index, states.cell());
+            need[resource.line] = resource.need();
+            lacking[resource.line] = resource.lacking();
+            needAsked[resource.line] = resource.lacking() > 0 ? resource.need() : 0;
+            warm[resource.line] = isWarm(resource);
+            if (resource.held() > 0 && resource.rule.isPool()) {
+                held = held == null ? new long[resources.length] : held;
+                held[resource.line] = resource.held();
+            }
+            if (resource.awaited() != null) {
+                awaited.add(resource.awaited());
+            }
+=======
+    Message.Demand demand(Receipts.Span span) {
+        Message.Demand demand = demand(told, span, term.request(this::needsTerm, this::standingPins));
+        int[] lines = demand.lines();
+        for (int place = 0; place < demand.warm().length; place++) {
+            toldWarm.set(lines == null ? place : lines[place], demand.warm()[place]);
+        }
+        return demand;
+    }
+
+    Message.Demand demand(ToldLines table, Receipts.Span span, @Nullable TermRequest request) {
+        ToldLines.Selection changed = table.select(span, line -> {
+            ResourceState resource = resources()[line];
+            table.set(line, RETURNED, states.ledger().loans().returned(resource.index, states.cell()));
+            table.set(line, NEED, resource.need());
+            table.set(line, LACKING, resource.lacking());
+            table.set(line, WARM, isWarm(resource) ? 1 : 0);
+        });
+        long[] warmth = changed.column(WARM);
+        boolean[] warm = new boolean[warmth.length];
+        for (int place = 0; place < warm.length; place++) {
+            warm[place] = warmth[place] > 0;
+>>>>>>> 55539368
         }
         return new Message.Demand(
-                returned,
-                need,
+                changed.column(RETURNED),
+                changed.column(NEED),
                 warm,
+<<<<<<< HEAD
                 term.request(this::needsTerm, this::standingPins),
                 lacking,
                 awaited.isEmpty() ? null : awaited,
@@ -215,24 +328,36 @@ public final class BorrowedLoan extends Loan {
                 context.peers().known(),
                 endings.isEmpty() ? null : endings,
                 holds.isEmpty() ? null : holds);
+||||||| constructed merge base
+                term.request(this::needsTerm, this::standingPins),
+                lacking,
+                awaited.isEmpty() ? null : awaited,
+                held);
+=======
+                request,
+                changed.column(LACKING),
+                null,
+                changed.lines);
+>>>>>>> 55539368
     }
 
     private boolean needsTerm() {
-        return !states.passedOnTo(peer.cell).isEmpty()
-                || Arrays.stream(resources())
-                        .anyMatch(
-                                resource -> resource.onLoan() > 0 || resource.need() > 0 || shareIsOutOfDate(resource));
+        return !heldOrNeeded.isEmpty()
+                || !sharesOutOfDate.isEmpty()
+                || !states.passedOnTo(peer.cell).isEmpty();
     }
 
-    private List<TermRequest.Pin> standingPins() {
+    /** If the request implies the shares that follow from the topology, only what is claimed beyond those. */
+    private List<TermRequest.Pin> standingPins(boolean implied) {
         List<TermRequest.Pin> pins = new ArrayList<>();
-        for (ResourceState resource : resources()) {
-            long share = Math.max(
-                    standingShare(resource), terms().share(resource.index).claimed());
-            if (share > 0) {
-                pins.add(new TermRequest.Pin(resource.index, share, TermRequest.FOR_EVER));
+        (implied ? sharesOutOfDate.stream() : IntStream.range(0, resources().length)).forEach(line -> {
+            ResourceState resource = resources()[line];
+            long share = standingShare(resource);
+            long listed = Math.max(share, terms().share(resource.index).claimed()) - (implied ? share : 0);
+            if (listed > 0) {
+                pins.add(new TermRequest.Pin(resource.index, listed, TermRequest.FOR_EVER));
             }
-        }
+        });
         for (int closed : states.passedOnTo(peer.cell)) {
             long share = terms().share(closed).claimed();
             if (share > 0 && !terms().heirs().containsKey(closed)) {
@@ -244,12 +369,23 @@ public final class BorrowedLoan extends Loan {
 
     /** The term that has just been granted pins the shares of this version. */
     private void openShares() {
-        List<Integer> opening = Arrays.stream(resources())
-                .filter(resource -> shareIsOutOfDate(resource) && isWithinCapacity(resource))
+        List<Integer> opening = sharesOutOfDate.stream()
+                .mapToObj(line -> resources()[line])
+                .filter(this::isWithinCapacity)
                 .map(resource -> resource.index)
                 .toList();
         if (!opening.isEmpty()) {
-            context.proposals().add(new Entry.OpenShares(states.version(), opening), outcome -> recountAll());
+            context.proposals().add(new Entry.OpenShares(states.version(), opening), outcome -> {
+                reviewShares();
+                recountAll();
+            });
+        }
+    }
+
+    /** Shares change only with the topology, and when they are opened. */
+    private void reviewShares() {
+        for (ResourceState resource : resources()) {
+            sharesOutOfDate.set(resource.line, shareIsOutOfDate(resource));
         }
     }
 
@@ -320,7 +456,7 @@ public final class BorrowedLoan extends Loan {
     }
 
     private boolean isWarm(ResourceState resource) {
-        return context.time().now() - resource.lastBookedAt() < WARM_TIME;
+        return sweptAt - resource.lastBookedAt() < WARM_TIME;
     }
 
     private Terms terms() {

@@ -1,9 +1,12 @@
 package dev.tollgate.admission.loans;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Parts;
 import dev.tollgate.admission.state.Peer;
+import dev.tollgate.admission.state.Receipts;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
@@ -13,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +33,13 @@ public final class CellLoans {
     private final SignOvers signOvers;
     private final BitSet unsettled = new BitSet();
     private final BitSet unsettledPooledSites = new BitSet();
-    private Runnable onCoverChange = () -> {};
+    private final List<Runnable> listeners = new ArrayList<>();
 
     public CellLoans(LeaderContext context) {
         this.context = context;
         states = context.states();
         lender = new Lender(context, lent);
-        kept = new KeptLoans(context, this::from, () -> onCoverChange.run());
+        kept = new KeptLoans(context, this::from, this::coverChanged);
         cosigners = new Cosigners(context, this::from);
         signOvers = new SignOvers(context, this::from, () -> onCoverChange.run());
         takeUpEstate();
@@ -47,7 +51,11 @@ public final class CellLoans {
 
     /** Called when a term has been granted, or leases may have ended with one. */
     public void listen(Runnable listener) {
-        onCoverChange = listener;
+        listeners.add(listener);
+    }
+
+    private void coverChanged() {
+        listeners.forEach(Runnable::run);
     }
 
     private void takeUpEstate() {
@@ -56,7 +64,13 @@ public final class CellLoans {
         List<Peer> peers = context.peers().all();
         for (Peer peer : peers.subList(lent.size(), peers.size())) {
             lent.add(new LentLoan(context, peer, lender::recount));
+<<<<<<< HEAD
             borrowed.add(new BorrowedLoan(context, peer, signOvers, () -> onCoverChange.run()));
+||||||| constructed merge base
+            borrowed.add(new BorrowedLoan(context, peer, () -> onCoverChange.run()));
+=======
+            borrowed.add(new BorrowedLoan(context, peer, this::coverChanged));
+>>>>>>> 55539368
         }
         lent.forEach(Loan::takeUpEstate);
         borrowed.forEach(Loan::takeUpEstate);
@@ -80,6 +94,7 @@ public final class CellLoans {
                 .toList();
     }
 
+<<<<<<< HEAD
     /** All whose owners must grant the pin of a long lease. */
     public List<BorrowedLoan> thatPin(HeldLease lease) {
         return Stream.concat(behind(lease.claims()).stream(), lendersThatMustPin(lease).stream())
@@ -97,23 +112,37 @@ public final class CellLoans {
     }
 
     /** The peer's gossip has just replaced {@code earlier}. */
+||||||| constructed merge base
+    /** The peer's gossip has just replaced {@code earlier}. */
+=======
+    /** The gossip, as it came, has just replaced {@code earlier} as the peer's latest. */
+>>>>>>> 55539368
     public void hear(Message.Gossip gossip, Message.@Nullable Gossip earlier) {
-        to(gossip.cell()).hear(gossip.asBorrower(), earlier == null ? null : earlier.asBorrower());
-        Message.Offer comparable = earlier != null
-                        && earlier.charterVersion() == gossip.charterVersion()
-                        && Arrays.equals(
-                                earlier.asOwner().draining(), gossip.asOwner().draining())
-                ? earlier.asOwner()
-                : null;
-        from(gossip.cell()).hear(gossip.asOwner(), comparable);
+        Message.Gossip whole = requireNonNull(context.peers().get(gossip.cell()).latest());
+        to(gossip.cell()).hear(whole.asBorrower(), gossip.asBorrower().lines());
+        BorrowedLoan loan = from(gossip.cell());
+        int[] drained = earlier == null ? null : earlier.asOwner().draining();
+        if (!Arrays.equals(drained, gossip.asOwner().draining())) {
+            Stream.of(drained, gossip.asOwner().draining())
+                    .filter(Objects::nonNull)
+                    .forEach(loan::hearAgain);
+        }
+        loan.hear(whole.asOwner(), gossip.asOwner().lines());
     }
 
-    public Message.Offer offerTo(int borrower) {
-        return lender.offerTo(to(borrower));
+    public Message.Offer offerTo(int borrower, Receipts.Span span) {
+        return lender.offerTo(to(borrower), span);
     }
 
-    public Message.Demand demandOn(int owner) {
-        return from(owner).demand();
+    public Message.Demand demandOn(int owner, Receipts.Span span) {
+        return from(owner).demand(span);
+    }
+
+    /** The gossip with every line of its loans worked out afresh. It has no effect. */
+    public Message.Gossip afresh(Message.Gossip gossip, int cell) {
+        Receipts.Span all = new Receipts.Span(gossip.stamp(), null, gossip.stamp());
+        return gossip.withWholeLoans(
+                lender.offerAfresh(to(cell), all), from(cell).demand(from(cell).untold(), all, null));
     }
 
     /** Returns whether lease time must run, for something that is out to come back. */
@@ -137,6 +166,7 @@ public final class CellLoans {
             lender.withholdOverdraft(resource);
         } else {
             from(resource.resource().owner()).recount(resource);
+            from(resource.resource().owner()).told.mayHaveChanged(resource.line);
         }
         ResourceState site = resource.rule.isPool() ? states.siteOf(resource) : resource;
         if (!states.poolsOf(site).isEmpty()) {

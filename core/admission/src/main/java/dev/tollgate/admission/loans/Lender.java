@@ -5,14 +5,26 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Overdraft;
+<<<<<<< HEAD
 import dev.tollgate.admission.state.Peers;
+||||||| constructed merge base
+=======
+import dev.tollgate.admission.state.Receipts;
+>>>>>>> 55539368
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
+<<<<<<< HEAD
 import dev.tollgate.ledger.Custody;
 import dev.tollgate.ledger.LedgerView;
+||||||| constructed merge base
+import dev.tollgate.ledger.LedgerView;
+=======
+>>>>>>> 55539368
 import dev.tollgate.ledger.LoanRule;
+import dev.tollgate.model.Resource;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +44,13 @@ final class Lender {
 
     private static final double LEAST_TOP_UP = 0.03;
 
+    // The columns of the offer.
+    private static final int LENT = 0;
+    private static final int USED_BY_OTHERS = 1;
+    private static final int ALLOWANCE = 2;
+    private static final int STANDING = 3;
+    private static final int PROMISED = 4;
+
     private final ResourceStates states;
     private final Peers peers;
     private final List<LentLoan> loans;
@@ -40,24 +59,21 @@ final class Lender {
     /** By resource, the loans whose need is not met, longest waiting first. */
     private final Map<Integer, List<LentLoan>> queues = new HashMap<>();
 
-    /** By line, as each resource was last settled: what a borrower may keep idle, and should hold of a quota. */
+    /** By line, as each resource was last settled: what a borrower may keep idle. */
     private long[] allowances = {};
 
-    private long[] standingLevels = {};
-
-    private int[] draining = {};
-    private @Nullable LedgerView drainingIn;
+    /** Holds every line that is over its capacity. */
+    private final BitSet mayBeDraining = new BitSet();
 
     Lender(LeaderContext context, List<LentLoan> loans) {
         states = context.states();
         peers = context.peers();
         this.loans = loans;
-        standing = new StandingLoans(context);
+        standing = new StandingLoans(context, loans);
     }
 
     void takeUpEstate() {
         allowances = Arrays.copyOf(allowances, states.ownedBy(states.cell()).length);
-        standingLevels = Arrays.copyOf(standingLevels, allowances.length);
     }
 
     void sweep() {
@@ -77,6 +93,7 @@ final class Lender {
             stranded += loan.stranded(resource);
             tentative += loan.tentativeUse(resource);
         }
+<<<<<<< HEAD
         resource.setLent(lent, used, tentative);
         resource.setStranded(stranded);
         resource.setOthersHold(holds);
@@ -94,6 +111,23 @@ final class Lender {
         return resource.withheld() > 0
                 && (states.ledger().custody().withheld(resource.index) == Custody.EVERYTHING
                         || peers.all().stream().anyMatch(peer -> peer.silent() && !peers.isFenced(peer.cell)));
+||||||| constructed merge base
+        resource.setLent(lent, used, stranded);
+        noteAwaited(resource);
+=======
+        resource.setLent(lent, used, stranded);
+        mayBeDraining.set(resource.line);
+        offersMayHaveChanged(resource);
+    }
+
+    private void offersMayHaveChanged(ResourceState resource) {
+        int siteLine =
+                resource.rule.isPool() && states.siteOf(resource).owned ? states.siteOf(resource).line : resource.line;
+        for (LentLoan loan : loans) {
+            loan.told.mayHaveChanged(resource.line);
+            loan.told.mayHaveChanged(siteLine);
+        }
+>>>>>>> 55539368
     }
 
     /**
@@ -105,7 +139,7 @@ final class Lender {
         if (pools.isEmpty()) {
             return;
         }
-        long unpooled = Overdraft.unpooled(states, site, each -> each.withheld() + each.need() - each.held());
+        long unpooled = Overdraft.unpooled(states, site, each -> each.withheld() + each.need());
         for (LentLoan loan : loans) {
             unpooled += loan.unpooled(site);
         }
@@ -114,29 +148,10 @@ final class Lender {
         pools.forEach(pool -> pool.setOverdraft(parts.getOrDefault(pool, 0L)));
     }
 
-    /** The wish of highest value counts. Once its query is booked it is a need, and is held on until that has been lent. */
-    private void noteAwaited(ResourceState resource) {
-        Message.Awaited last = resource.awaited();
-        int lastBy = resource.awaitedBy();
-        Message.Awaited best = null;
-        int bestBy = 0;
-        for (LentLoan loan : loans) {
-            Message.Awaited wish = loan.awaited(resource);
-            long unmet = Math.max(0, loan.need(resource) - loan.outstanding(resource));
-            if (wish == null && last != null && lastBy == loan.peer.cell && unmet > 0) {
-                wish = last.withAmount(0);
-            }
-            if (wish != null && (best == null || wish.value() > best.value())) {
-                best = wish.withAmount(wish.amount() + unmet);
-                bestBy = loan.peer.cell;
-            }
-        }
-        resource.setAwaited(best, bestBy);
-    }
-
     /** Meets needs, then recalls idle loans if some are left, or else lends ahead of need. */
     void lend(ResourceState resource) {
         List<LentLoan> queue = meetNeeds(resource);
+        long keptBack = setStandingLevels(resource);
         if (inShortage(resource)) {
             for (LentLoan loan : loans) {
                 if (loan.outstanding(resource) > loan.use(resource)
@@ -151,16 +166,18 @@ final class Lender {
             }
         } else {
             topUpFloats(resource);
-            topUpStandingLoans(resource);
+            topUpStandingLoans(resource, keptBack);
         }
         allowances[resource.line] = allowance(resource);
-        standingLevels[resource.line] = standingLevel(resource);
+        offersMayHaveChanged(resource);
         List<ResourceState> pools = states.poolsOf(resource);
         if (!pools.isEmpty()) {
             allowances[pools.get(0).line] = allowances[resource.line];
+            offersMayHaveChanged(pools.get(0));
         }
     }
 
+<<<<<<< HEAD
     Message.Offer offerTo(LentLoan loan) {
         ResourceState[] resources = loan.resources();
         LedgerView ledger = states.ledger();
@@ -209,13 +226,65 @@ final class Lender {
                 sought.add(new Message.Sought(resource.line, lacking, hold.value(), hold.allowance()));
             }
         }
+||||||| constructed merge base
+    Message.Offer offerTo(LentLoan loan) {
+        ResourceState[] resources = loan.resources();
+        LedgerView ledger = states.ledger();
+        long[] lent = new long[resources.length];
+        long[] usedByOthers = new long[resources.length];
+
+        long[] promised = new long[resources.length];
+        boolean anyStanding = false;
+        List<Integer> holding = new ArrayList<>(0);
+        for (ResourceState resource : resources) {
+            long ownUse = resource.reserved() + resource.earmarked() + wanted(resource, loan);
+            promised[resource.line] = resource.capacity() - resource.spare();
+            lent[resource.line] = ledger.loans().lent(resource.index, loan.peer.cell);
+            usedByOthers[resource.line] =
+                    Math.max(0, ownUse + resource.usedByOthers() - loan.use(resource) - yieldedTo(loan, resource));
+
+            anyStanding |= standingLevels[resource.line] > 0;
+            if (resource.ownerHolds() && resource.awaitedBy() == loan.peer.cell) {
+                holding.add(resource.line);
+            }
+        }
+=======
+    Message.Offer offerTo(LentLoan loan, Receipts.Span span) {
+        return offerTo(loan, span, loan.told, mayBeDraining);
+    }
+
+    /** With nothing taken from earlier offers, and no effect on later ones. */
+    Message.Offer offerAfresh(LentLoan loan, Receipts.Span span) {
+        BitSet all = new BitSet();
+        all.set(0, allowances.length);
+        return offerTo(loan, span, loan.untold(), all);
+    }
+
+    private Message.Offer offerTo(LentLoan loan, Receipts.Span span, ToldLines table, BitSet draining) {
+        ToldLines.Selection changed = table.select(span, line -> offer(loan, loan.resources()[line], table));
+>>>>>>> 55539368
         return new Message.Offer(
+<<<<<<< HEAD
                 lent,
                 usedByOthers,
                 floats,
                 drainingLines(ledger),
                 anyStanding ? levels : null,
+||||||| constructed merge base
+                lent,
+                usedByOthers,
+                allowances.clone(),
+                drainingLines(ledger),
+                anyStanding ? standingLevels.clone() : null,
+=======
+                changed.column(LENT),
+                changed.column(USED_BY_OTHERS),
+                changed.column(ALLOWANCE),
+                drainingLines(draining),
+                changed.column(STANDING),
+>>>>>>> 55539368
                 loan.grant(),
+<<<<<<< HEAD
                 promised,
                 holding.isEmpty() ? null : holding,
                 stranded,
@@ -240,11 +309,42 @@ final class Lender {
                 .filter(other -> !other.equals(loan))
                 .map(other -> other.hold(resource))
                 .reduce(own.with(Math.max(0, held), Math.max(0, passing)), Message.Hold::plus);
+||||||| constructed merge base
+                promised,
+                holding.isEmpty() ? null : holding);
+=======
+                changed.column(PROMISED),
+                changed.lines);
+    }
+
+    private void offer(LentLoan loan, ResourceState resource, ToldLines table) {
+        long ownUse = resource.reserved() + resource.earmarked() + wanted(resource);
+        long usedByOthers =
+                Math.max(0, ownUse + resource.usedByOthers() - loan.use(resource) - yieldedTo(loan, resource));
+        boolean concerned = isConcerned(loan, resource);
+        boolean isSite = resource.resource().kind() == Resource.Kind.COMPUTE;
+        int line = resource.line;
+        table.set(line, LENT, states.ledger().loans().lent(resource.index, loan.peer.cell));
+        // Past half, even a quote or a first query should know. Below it, a query that does not fit finds out by
+        // asking.
+        table.set(line, USED_BY_OTHERS, concerned || usedByOthers > resource.capacity() / 2 ? usedByOthers : 0);
+        table.set(line, ALLOWANCE, concerned ? allowances[line] : 0);
+        table.set(line, STANDING, loan.standing(resource));
+        table.set(line, PROMISED, isSite ? resource.capacity() - resource.spare() : 0);
+    }
+
+    /** Most tenants use one cell, and the others need not hear of each of their queries. */
+    private static boolean isConcerned(LentLoan loan, ResourceState resource) {
+        return (resource.rule != LoanRule.QUOTA && resource.rule != LoanRule.BUDGET)
+                || loan.isWarm(resource)
+                || loan.outstanding(resource) > loan.standing(resource)
+                || (loan.follows(resource) && loan.need(resource) > 0);
+>>>>>>> 55539368
     }
 
     /** What this cell lacks and could have. Of a site that is no more than it could have of the pools, or it would hide guaranteed cores. */
-    private long wanted(ResourceState resource, LentLoan loan) {
-        long wanted = resource.lacking() + resource.heldAgainst(loan.peer.cell);
+    private long wanted(ResourceState resource) {
+        long wanted = resource.lacking();
         for (ResourceState pool : states.poolsOf(resource)) {
             wanted -= Math.max(0, pool.lacking() - Math.max(0, pool.spare()));
         }
@@ -269,20 +369,12 @@ final class Lender {
                         .sum();
     }
 
-    /** Null for none. They are the same in the offers to all borrowers, until the next commit. */
-    @SuppressWarnings("ReferenceEquality")
-    private int @Nullable [] drainingLines(LedgerView ledger) {
-        if (drainingIn != ledger) {
-            drainingIn = ledger;
-            draining = new int[0];
-            for (ResourceState resource : states.ownedBy(states.cell())) {
-                if (ledger.draining(resource.index)) {
-                    draining = Arrays.copyOf(draining, draining.length + 1);
-                    draining[draining.length - 1] = resource.line;
-                }
-            }
+    /** Drops from the set those that are within their capacity. Null if none is left. */
+    private int @Nullable [] drainingLines(BitSet lines) {
+        for (int line = lines.nextSetBit(0); line >= 0; line = lines.nextSetBit(line + 1)) {
+            lines.set(line, states.ledger().draining(states.ownedBy(states.cell())[line].index));
         }
-        return draining.length == 0 ? null : draining;
+        return lines.isEmpty() ? null : lines.stream().toArray();
     }
 
     /** Returns those that are still short. */
@@ -342,35 +434,29 @@ final class Lender {
     }
 
     /** A small gap is not worth its records while the level moves with other cells' use. */
-    private void topUpStandingLoans(ResourceState quota) {
-        long level = standingLevel(quota);
+    private void topUpStandingLoans(ResourceState quota, long keptBack) {
         for (LentLoan loan : loans) {
+            long level = loan.standing(quota);
             long gap = level - loan.outstanding(quota);
             if (level > 0 && loan.follows(quota) && (gap > level * LEAST_TOP_UP || quota.used() == 0)) {
-                grant(quota, loan, Math.min(gap, quota.holding() - standing.keptBack(quota)));
+                grant(quota, loan, Math.min(gap, quota.holding() - keptBack));
             }
         }
     }
 
-    private long standingLevel(ResourceState quota) {
-        if (quota.rule != LoanRule.QUOTA || states.estate().isLifted(quota.index)) {
+    /** Returns what the owner keeps of a quota. */
+    private long setStandingLevels(ResourceState resource) {
+        if (resource.rule != LoanRule.QUOTA) {
+            return 0;
+        } else if (states.estate().isLifted(resource.index)) {
+            loans.forEach(loan -> loan.setStanding(resource, 0));
             return 0;
         }
-        long[] wants = new long[loans.size()];
-        int following = 0;
-        long outOfReach = 0;
-        for (LentLoan loan : loans) {
-            if (loan.follows(quota)) {
-                wants[following++] = loan.need(quota) + (loan.isWarm(quota) ? allowance(quota) : 0);
-            } else {
-                outOfReach += loan.outstanding(quota);
-            }
-        }
-        return standing.level(quota, Arrays.copyOf(wants, following), outOfReach);
+        return standing.divide(resource, allowance(resource));
     }
 
     private void grant(ResourceState resource, LentLoan loan, long wanted) {
-        long room = resource.spare() - resource.lacking() - resource.heldAgainst(loan.peer.cell);
+        long room = resource.spare() - resource.lacking();
         if (resource.overdraft() > 0) {
             room += Math.min(resource.overdraft(), loan.comingUnderPools(states.siteOf(resource)));
         }

@@ -13,12 +13,19 @@ import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
 import java.util.Arrays;
+<<<<<<< HEAD
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+||||||| constructed merge base
+import java.util.List;
+import java.util.Map;
+=======
+import java.util.BitSet;
+>>>>>>> 55539368
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The owner's end of a {@link Loan}. It grants terms, and takes back what a lost borrower can no longer be using. */
@@ -38,6 +45,21 @@ final class LentLoan extends Loan {
     private @Nullable TermRequest lastProposed;
     private long writtenOffAt = Timeline.LONG_AGO;
 
+    /** By line, the borrower's figures as they were last acted on. */
+    private @Nullable Stated[] stated = {};
+
+    /** By line, how much of a quota the borrower should hold, used or not. */
+    private long[] standing = {};
+
+    /** Holds every line of which more is out than the standing share that follows from the topology. */
+    private final BitSet beyondShare = new BitSet();
+
+    private boolean allReclaimed;
+
+    private record Stated(long need, long lacking, boolean warm) {
+        static final Stated IDLE = new Stated(0, 0, false);
+    }
+
     LentLoan(LeaderContext context, Peer borrower, Consumer<ResourceState> recount) {
         super(context, borrower, context.states().cell(), borrower.cell);
         this.recount = recount;
@@ -54,8 +76,33 @@ final class LentLoan extends Loan {
         recount.accept(resource);
     }
 
-    /** The borrower's gossip has just replaced {@code earlier}. */
-    void hear(Message.Demand demand, Message.@Nullable Demand earlier) {
+    @Override
+    void takeUpEstate() {
+        super.takeUpEstate();
+        stated = Arrays.copyOf(stated, resources().length);
+        standing = Arrays.copyOf(standing, stated.length);
+        beyondShare.set(0, stated.length);
+        // A request may have been refused only since it was of this version.
+        lastProposed = null;
+    }
+
+    @Override
+    void logged(ResourceState resource) {
+        super.logged(resource);
+        beyondShare.set(resource.line);
+        allReclaimed = false;
+    }
+
+    long standing(ResourceState quota) {
+        return standing[quota.line];
+    }
+
+    void setStanding(ResourceState quota, long amount) {
+        standing[quota.line] = amount;
+    }
+
+    /** Takes the borrower's whole demand, in which those lines may have changed, or any if they are null. */
+    void hear(Message.Demand demand, int @Nullable [] changed) {
         review();
         TermRequest request = demand.term();
         if (request != null && (lastProposed == null || request.follows(lastProposed))) {
@@ -65,6 +112,7 @@ final class LentLoan extends Loan {
                 peer.hurry();
             });
         }
+<<<<<<< HEAD
         ResourceState[] resources = resources();
         Stream.of(demand, earlier)
                 .flatMap(said -> awaitedIn(said).stream())
@@ -78,22 +126,42 @@ final class LentLoan extends Loan {
                 }
             });
         }
+||||||| constructed merge base
+        ResourceState[] resources = resources();
+        Stream.of(demand, earlier)
+                .flatMap(said -> awaitedIn(said).stream())
+                .filter(wish -> wish.line() < resources.length)
+                .forEach(wish -> resources[wish.line()].touch());
+=======
+>>>>>>> 55539368
         Loans committed = states.ledger().loans();
-        for (int line = 0; line < Math.min(resources.length, demand.need().length); line++) {
-            ResourceState resource = resources[line];
+        hearEach(changed, demand.need().length, resource -> {
+            int line = resource.line;
             if (demand.returned()[line] > returned(resource)) {
                 // A deposed leader can hear of the return of what only its successor has lent.
                 raiseReturned(resource, Math.min(demand.returned()[line], committed.lent(resource.index, peer.cell)));
             }
+<<<<<<< HEAD
             if (earlier == null
                     || line >= earlier.need().length
                     || earlier.need()[line] != demand.need()[line]
                     || earlier.warm()[line] != demand.warm()[line]
                     || !holdIn(earlier, line).equals(holdIn(demand, line))
                     || resource.tentative() > 0) {
+||||||| constructed merge base
+            if (earlier == null
+                    || line >= earlier.need().length
+                    || earlier.need()[line] != demand.need()[line]
+                    || earlier.warm()[line] != demand.warm()[line]) {
+=======
+            Stated now = new Stated(
+                    demand.need()[line], demand.lacking() == null ? 0 : demand.lacking()[line], demand.warm()[line]);
+            if (!now.equals(stated[line])) {
+                stated[line] = now.equals(Stated.IDLE) ? Stated.IDLE : now;
+>>>>>>> 55539368
                 resource.touch();
             }
-        }
+        });
     }
 
     /** Returns whether something is out that time alone may bring back. */
@@ -173,6 +241,7 @@ final class LentLoan extends Loan {
         return lacking == null ? 0 : Math.max(0, use(resource) - (need(resource) - lacking[resource.line]));
     }
 
+<<<<<<< HEAD
     /** Only what has been lent can be held there, and only what has not is still lacking. */
     Message.Hold hold(ResourceState resource) {
         Message.Hold told = holdIn(demandFor(resource), resource.line);
@@ -209,6 +278,22 @@ final class LentLoan extends Loan {
                 : List.of();
     }
 
+||||||| constructed merge base
+    Message.@Nullable Awaited awaited(ResourceState resource) {
+        for (Message.Awaited wish : awaitedIn(demandFor(resource))) {
+            if (wish.line() == resource.line) {
+                return wish;
+            }
+        }
+        return null;
+    }
+
+    private static List<Message.Awaited> awaitedIn(Message.@Nullable Demand demand) {
+        return demand == null || demand.awaited() == null ? List.of() : demand.awaited();
+    }
+
+=======
+>>>>>>> 55539368
     boolean isWarm(ResourceState resource) {
         Message.Demand demand = demandFor(resource);
         return demand != null && demand.warm()[resource.line];
@@ -245,39 +330,82 @@ final class LentLoan extends Loan {
         long clockMs = states.ledger().clockMs();
         if (granted.remainingMs(clockMs) == 0
                 && context.time().now() - writtenOffAt >= WRITE_OFF_GAP
-                && (mayHoldPassedOn(granted, granted.pinned(clockMs))
+                && (mayHoldPassedOn(granted, granted.pinned(states.estate(), clockMs))
                         || holdsMoreThan(
+<<<<<<< HEAD
                                 granted,
                                 granted.pinned(clockMs),
+||||||| constructed merge base
+                                granted.pinned(clockMs),
+=======
+                                granted,
+                                granted.pinned(states.estate(), clockMs),
+>>>>>>> 55539368
                                 resource -> granted.lapses(
                                         resource.resource(), states.ledger().earliestDateMs())))) {
             writtenOffAt = context.time().now();
             proposeWriteOff(new Entry.WriteOff(peer.cell), () -> {});
         }
+<<<<<<< HEAD
         // A loan that was signed over comes back at a fence only if its pins have run out.
         return (!granted.request().signedOver().isEmpty() && !granted.over(clockMs))
                 || mayHoldPassedOn(granted, granted.standing())
+||||||| constructed merge base
+        return mayHoldPassedOn(granted, granted.standing())
+=======
+        IntToLongFunction shares = granted.standing(states.estate());
+        return mayHoldPassedOn(granted, shares)
+>>>>>>> 55539368
                 || holdsMoreThan(
+<<<<<<< HEAD
                         granted,
                         granted.standing(),
+||||||| constructed merge base
+                        granted.standing(),
+=======
+                        granted,
+                        shares,
+>>>>>>> 55539368
                         resource -> resource.rule.lapsesWithTheTerm() || granted.remainingMs(clockMs) > 0);
     }
 
     /** Whether the borrower may hold more than those amounts of a closed resource that rests on this cell's term. */
-    private static boolean mayHoldPassedOn(Terms.Granted granted, Map<Integer, Long> amounts) {
+    private static boolean mayHoldPassedOn(Terms.Granted granted, IntToLongFunction amounts) {
         return granted.request().passedOn().stream().anyMatch(closed -> {
             Long left = granted.leftAfterLapse(closed);
-            return left == null || left > amounts.getOrDefault(closed, 0L);
+            return left == null || left > amounts.applyAsLong(closed);
         });
     }
 
+<<<<<<< HEAD
     private boolean holdsMoreThan(Terms.Granted granted, Map<Integer, Long> amounts, Predicate<ResourceState> lapses) {
         for (ResourceState resource : resources()) {
+||||||| constructed merge base
+    private boolean holdsMoreThan(Map<Integer, Long> amounts, Predicate<ResourceState> lapses) {
+        for (ResourceState resource : resources()) {
+=======
+    private boolean holdsMoreThan(Terms.Granted granted, IntToLongFunction amounts, Predicate<ResourceState> lapses) {
+        ResourceState[] resources = resources();
+        boolean implied = granted.request().impliesShares();
+        if (!implied) {
+            beyondShare.set(0, resources.length);
+        }
+        for (int line = beyondShare.nextSetBit(0); line >= 0; line = beyondShare.nextSetBit(line + 1)) {
+            ResourceState resource = resources[line];
+>>>>>>> 55539368
             long outstanding = states.ledger().loans().outstanding(resource.index, peer.cell);
+<<<<<<< HEAD
             if (outstanding > 0
                     && outstanding > amounts.getOrDefault(resource.index, 0L)
                     && lapses.test(resource)
                     && !granted.isSignedOver(resource.index)) {
+||||||| constructed merge base
+            if (outstanding > 0 && outstanding > amounts.getOrDefault(resource.index, 0L) && lapses.test(resource)) {
+=======
+            if (outstanding <= (implied ? resource.rule.standingShare(resource.resource(), states.estate()) : 0)) {
+                beyondShare.clear(line);
+            } else if (outstanding > amounts.applyAsLong(resource.index) && lapses.test(resource)) {
+>>>>>>> 55539368
                 return true;
             }
         }
@@ -286,6 +414,9 @@ final class LentLoan extends Loan {
 
     /** A fence also frees the standing shares. Returns whether anything is still out. */
     private boolean reclaim() {
+        if (allReclaimed) {
+            return false;
+        }
         LedgerView ledger = states.ledger();
         boolean anyOut = false;
         for (ResourceState resource : resources()) {
@@ -296,6 +427,7 @@ final class LentLoan extends Loan {
             }
             anyOut |= outstanding(resource) > 0;
         }
+        allReclaimed = !anyOut;
         return anyOut;
     }
 }

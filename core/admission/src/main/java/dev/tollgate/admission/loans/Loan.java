@@ -9,6 +9,9 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.Outcome;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * All that one cell has borrowed from another. For each of the owner's resources it is two counters that only grow:
@@ -23,10 +26,27 @@ import java.util.Arrays;
  * </pre>
  *
  * A fence of the other end leads from any state to FENCED, for good. {@link LoanRule} says how kinds of resources differ.
+ *
+ * <p>The steps of a loan, and where each is:
+ *
+ * <ol>
+ *   <li>A booking lacks room at another cell's site. {@code Earmarks.book}.
+ *   <li>The need goes out with the next gossip, with a request for a term. {@code BorrowedLoan.demand},
+ *       {@code LoanTerm.request}, {@code GossipExchange}; {@code ToldLines} and {@code Receipts} pick what has changed.
+ *   <li>The owner logs the term, and lends or recalls. {@code LentLoan.hear}, {@code Lender.lend},
+ *       {@code QuotaDivision}; in the ledger, {@code Lapses.grant} and {@code Accounts.raiseLent}.
+ *   <li>The borrower logs the loan, and the booking takes it. {@code BorrowedLoan.hear}, {@code Earmarks.review}.
+ *   <li>Each answer promises no more than the term and pins cover. {@code Promises}, {@code Pins}, {@code EarlyPins}.
+ *   <li>What is idle goes back. {@code BorrowedLoan.settle}.
+ *   <li>Or the borrower falls silent, and the loan lapses. {@code LentLoan.sweep}, {@code Lapses.writeOff}; at the
+ *       borrower, {@code LoanTerm.sweep} and {@code Lapses.hear}.
+ * </ol>
  */
 public abstract sealed class Loan permits LentLoan, BorrowedLoan {
     /** Outlasts the owner's election. After that, it may have closed a site without the borrower's hearing of it. */
     static final long TRUST_TIME = 5 * Timeline.SECOND;
+
+    private static final int MOST_COLUMNS = 5;
 
     /** What one end has heard of the other. */
     enum Contact {
@@ -80,6 +100,10 @@ public abstract sealed class Loan permits LentLoan, BorrowedLoan {
     final LeaderContext context;
     final ResourceStates states;
     final Peer peer;
+    final ToldLines told = new ToldLines(MOST_COLUMNS);
+
+    /** The lines that are to be read again when the other end is next heard, whether or not it has changed them. */
+    private BitSet unheard = new BitSet();
 
     private final int owner;
     private final int borrower;
@@ -96,7 +120,7 @@ public abstract sealed class Loan permits LentLoan, BorrowedLoan {
         this.owner = owner;
         this.borrower = borrower;
         states = context.states();
-        takeUpEstate();
+        takeUpCounters();
     }
 
     abstract Cover cover();
@@ -105,7 +129,13 @@ public abstract sealed class Loan permits LentLoan, BorrowedLoan {
     abstract void recount(ResourceState resource);
 
     /** An owner's resources are only ever added to. */
-    final void takeUpEstate() {
+    void takeUpEstate() {
+        takeUpCounters();
+        told.resize(lent.length);
+        unheard.set(0, lent.length);
+    }
+
+    private void takeUpCounters() {
         ResourceState[] resources = resources();
         int known = lent.length;
         lent = Arrays.copyOf(lent, resources.length);
@@ -114,6 +144,47 @@ public abstract sealed class Loan permits LentLoan, BorrowedLoan {
             lent[line] = states.ledger().loans().lent(resources[line].index, borrower);
             returned[line] = states.ledger().loans().returned(resources[line].index, borrower);
         }
+    }
+
+    /** A table in which every line has yet to be worked out. */
+    final ToldLines untold() {
+        ToldLines table = new ToldLines(MOST_COLUMNS);
+        table.resize(lent.length);
+        return table;
+    }
+
+    /** A line of a later topology is heard when that is taken up. */
+    final void hearAgain(int... lines) {
+        for (int line : lines) {
+            if (line < lent.length) {
+                unheard.set(line);
+            }
+        }
+    }
+
+    /** Reads the resources of the changed lines, or of all that the other end has listed, and those to be heard again. */
+    final void hearEach(int @Nullable [] changed, int listed, Consumer<ResourceState> reader) {
+        if (changed == null) {
+            unheard.set(0, listed);
+        } else {
+            hearAgain(changed);
+        }
+        if (unheard.isEmpty()) {
+            return;
+        }
+        BitSet lines = unheard;
+        unheard = new BitSet();
+        ResourceState[] resources = resources();
+        int end = Math.min(listed, resources.length);
+        for (int line = lines.nextSetBit(0); line >= 0 && line < end; line = lines.nextSetBit(line + 1)) {
+            reader.accept(resources[line]);
+        }
+    }
+
+    /** The log has taken or refused a change of the resource's counters. */
+    void logged(ResourceState resource) {
+        told.mayHaveChanged(resource.line);
+        hearAgain(resource.line);
     }
 
     final State state() {
@@ -192,6 +263,7 @@ public abstract sealed class Loan permits LentLoan, BorrowedLoan {
 
     /** A grant is refused if a lower capacity or a fence got into the log before it. The plan then falls back. */
     private void reconcile(ResourceState resource, boolean refused) {
+        logged(resource);
         Loans committed = states.ledger().loans();
         long lentInLog = committed.lent(resource.index, borrower);
         long returnedInLog = committed.returned(resource.index, borrower);

@@ -1,5 +1,6 @@
 package dev.tollgate.admission.loans;
 
+import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Peer;
 import dev.tollgate.admission.state.ResourceStates;
@@ -11,11 +12,11 @@ import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.FeatureLevel;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +36,11 @@ final class LoanTerm {
 
     /** Readings of the agents' clocks, and a stamp that came after them. */
     private record Witnessed(List<ClockReading> readings, long stamp) {}
+
+    /** What a request must list so that the standing shares stay out. */
+    interface StandingPins {
+        List<TermRequest.Pin> list(boolean sharesAreImplied);
+    }
 
     private final LeaderContext context;
     private final ResourceStates states;
@@ -99,12 +105,20 @@ final class LoanTerm {
         return granted != null && granted.stamp() > stamp;
     }
 
+<<<<<<< HEAD
     boolean lists(int closed) {
         return granted != null
                 && granted.version() == states.version()
                 && granted.passedOn().contains(closed);
     }
 
+||||||| constructed merge base
+=======
+    long endsAt() {
+        return granted == null ? Timeline.LONG_AGO : granted.stamp() + Terms.TERM_MS * Timeline.MILLISECOND;
+    }
+
+>>>>>>> 55539368
     long safeUntil(HeldLease lease) {
         return granted == null
                 ? Timeline.LONG_AGO
@@ -148,14 +162,14 @@ final class LoanTerm {
 
     /** The request that the next gossip carries. A borrower that cannot hear the owner stops asking, so its loan lapses. */
     @Nullable
-    TermRequest request(BooleanSupplier needed, Supplier<List<TermRequest.Pin>> standingPins) {
+    TermRequest request(BooleanSupplier needed, StandingPins standingPins) {
         if (time.now() - owner.heardAt() > Loan.TRUST_TIME || !states.estate().hasLevel(FeatureLevel.OLDEST)) {
             return null;
         }
         boolean awaited = (wantedAfter > askedAt() || context.leases().pins().haveEnded(owner.cell))
                 && time.now() - askedAt() >= leastGap();
         if (awaited || (isOutdated() && needed.getAsBoolean())) {
-            ask(standingPins.get());
+            ask(standingPins.list(mayImplyShares()));
         }
         return asked != null && (granted == null || asked.follows(granted)) ? asked : null;
     }
@@ -166,6 +180,13 @@ final class LoanTerm {
         if (!arranged) {
             time.at(Math.max(time.now(), askedAt() + leastGap()), owner::hurry);
         }
+    }
+
+    /** An owner can work the shares out only from its own version of the topology. */
+    private boolean mayImplyShares() {
+        Message.Gossip latest = owner.latest();
+        return states.estate().has(Capability.SPARSE_GOSSIP)
+                && (latest == null || latest.charterVersion() == states.version());
     }
 
     private boolean isReliedOn() {
@@ -189,8 +210,15 @@ final class LoanTerm {
                 clockMs,
                 pins,
                 context.calendar().dateMs(),
+<<<<<<< HEAD
                 signOvers.listedWith(owner.cell),
                 signOvers.awayFrom(owner.cell));
+||||||| constructed merge base
+                states.passedOnTo(owner.cell));
+=======
+                states.passedOnTo(owner.cell),
+                mayImplyShares());
+>>>>>>> 55539368
         if (witnessed == null || asked.stamp() - witnessed.stamp >= ASK_PERIOD) {
             List<ClockReading> readings = context.agentClocks().readings();
             witnessed = readings.isEmpty() ? null : new Witnessed(readings, asked.stamp());
@@ -247,6 +275,7 @@ final class LoanTerm {
                 || time.now() - asked.stamp() >= ASK_PERIOD
                 || asked.lapses() != lapsesHeard()
                 || asked.version() != states.version()
+                || (asked.impliesShares() && !mayImplyShares())
                 || (asked.dateMs() != null
                         && dayOf(asked)
                                 != BillingPeriod.DAY.at(context.calendar().dateMs()));

@@ -22,12 +22,12 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.InvalidInputException;
-import dev.tollgate.model.ReplayOnly;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Topology;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Answers operators: the cell's report, changes of topology, and fences. */
@@ -65,6 +65,9 @@ public final class AdminHandler {
                 raiseOldData();
                 renumberAfterOverride();
             }
+            if (context.outbox().isReplaced() && !peers.isFenced(states.cell())) {
+                context.proposals().add(peers.fence(states.cell()), outcome -> {});
+            }
         });
     }
 
@@ -80,9 +83,6 @@ public final class AdminHandler {
         ClusterConfig clusterConfig = states.estate().charter();
         ClusterConfig next;
         try {
-            if (!context.outbox().sharesSpare()) {
-                ReplayOnly.refuseDeadlines(topology);
-            }
             next = amendment().edit(topology);
         } catch (InvalidInputException fault) {
             context.proposals().refuse(new Answer.Invalid(fault.field(), fault.problem()), reply);
@@ -241,8 +241,17 @@ public final class AdminHandler {
     }
 
     public CellReport cellReport() {
+        return report(states.count(), peer -> true);
+    }
+
+    /** Problems are looked for each second, so this leaves out the tenants' limits, and the loans to cells that answer. */
+    public CellReport reportForProblems() {
+        List<ResourceState> sitesAndLinks = states.sitesAndLinks();
+        return report(sitesAndLinks.get(sitesAndLinks.size() - 1).index + 1, Peer::silent);
+    }
+
+    private CellReport report(int count, Predicate<Peer> borrowers) {
         LedgerView view = states.ledger();
-        int count = states.count();
         long[] borrowed = new long[count];
         long[] capacity = new long[count];
         double[] price = new double[count];
@@ -276,7 +285,7 @@ public final class AdminHandler {
                 capacity,
                 price,
                 reachable,
-                loansOut(),
+                loansOut(borrowers),
                 held,
                 usedByOthers,
                 withheld,
@@ -284,7 +293,8 @@ public final class AdminHandler {
                 List.of(),
                 (long) inLine.getAsInt(),
                 context.calendar().errorMs(),
-                context.calendar().doubtMs());
+                context.calendar().doubtMs(),
+                context.outbox().archiveProblems());
     }
 
     private CellReport.Contact contact(Peer peer) {
@@ -292,8 +302,9 @@ public final class AdminHandler {
         return new CellReport.Contact(peer.cell, peer.silent(), peer.latest() != null, quietMs);
     }
 
-    private List<CapacityView.LoanView> loansOut() {
+    private List<CapacityView.LoanView> loansOut(Predicate<Peer> borrowers) {
         return peers.all().stream()
+                .filter(borrowers)
                 .flatMap(peer -> LoanOutlook.lentTo(states.ledger(), peer.cell, peer.silent()).stream())
                 .toList();
     }

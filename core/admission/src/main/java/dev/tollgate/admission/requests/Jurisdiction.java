@@ -1,6 +1,7 @@
 package dev.tollgate.admission.requests;
 
 import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.cells.RollbackDetector;
 import dev.tollgate.admission.state.ResourceStates;
@@ -24,16 +25,25 @@ public final class Jurisdiction {
     private static final Answer MIGRATING = new Answer.Unavailable(
             "Its data is from before release 0.4.0. It answers once every cell runs this release, or is fenced.");
 
+    private static final Answer REPLACED =
+            new Answer.Gone("The ID's cell has been restored as another. Ask a node that knows of the restore.");
+
+    private final Outbox outbox;
     private final ResourceStates states;
     private final RollbackDetector rollbacks;
 
-    public Jurisdiction(ResourceStates states, RollbackDetector rollbacks) {
+    public Jurisdiction(ResourceStates states, RollbackDetector rollbacks, Outbox outbox) {
+        this.outbox = outbox;
         this.states = states;
         this.rollbacks = rollbacks;
     }
 
     public @Nullable Answer obstacle(Request request) {
         LedgerView view = states.ledger();
+        // Its fence is not enough. Lease time stood still while it was away, so old leases seem to have time left.
+        if (request instanceof Request.OfId && outbox.isReplaced()) {
+            return REPLACED;
+        }
         if (rollbacks.wentBack()) {
             if (!view.fenced(view.cell())) {
                 return rollbacks.mayResume() ? IN_DOUBT : WENT_BACK;

@@ -2,6 +2,7 @@ package dev.tollgate.admission.requests;
 
 import dev.tollgate.admission.LeaseMemory;
 import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.model.Footprint;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;

@@ -142,7 +142,7 @@ public final class Promises {
         boolean pins = Pins.mayBeNeededBy(waiter.lease) && allGranted(waiter);
         if (pins || context.leases().find(id) == null) {
             Entry entry = pins ? new Entry.Pin(id, waiter.lease.deadlineMs()) : new Entry.Read(id);
-            // A replay forgets IDs that have ended.
+
             context.proposals()
                     .add(
                             entry,
@@ -154,10 +154,17 @@ public final class Promises {
                                                     waiter,
                                                     new Decided(null, waiter.record.decision(), ended.ending())
                                                             .record())
-                                            : new Answer.Unknown(id));
+                                            : forgotten(id));
         } else {
             waiter.reply.accept(answer(waiter, waiter.record));
         }
+    }
+
+    /** The lease has ended, and has been archived already. A replay, which has no archive, just forgets such IDs. */
+    private Answer forgotten(String id) {
+        return context.states().ledger().progress().archived() == null
+                ? new Answer.Unknown(id)
+                : new Answer.Unavailable("The query's record has just moved to the archive.");
     }
 
     /** Whoever would be promised nothing does better to ask again. Only a long lease's end is too far off to wait for. */

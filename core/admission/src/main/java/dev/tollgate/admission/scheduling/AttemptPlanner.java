@@ -7,6 +7,7 @@ import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Room;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Placement;
 import dev.tollgate.placement.Planner;
 import dev.tollgate.placement.Verdict;
 import java.util.List;
@@ -26,31 +27,87 @@ final class AttemptPlanner {
         spare = new SparePlanner(context);
     }
 
-    /** A query without a deadline has a floor of 1. */
+    /** A query that has no deadline, or cannot slow, has a floor of 1. */
     Plan atFloor(Attempt attempt, Room room) {
-        if (attempt.urgency != null && attempt.urgency.isTooLateForAFloor(time.now())) {
+        if (attempt.canHaveNoFloor(time.now())) {
             return Plan.refusing(Refusals.noSpare(attempt.query, List.of()));
         }
         double floor = attempt.floorAt(time.now());
         return planBy(attempt, room, unused -> (query, value, usable) -> pricing.plan(query, floor, value, usable));
     }
 
+<<<<<<< HEAD
     /** A query with a deadline falls back on spare capacity if it was refused its floor. */
     Plan withSpare(Plan atFloor, Attempt attempt, Room room) {
+||||||| constructed merge base
+    /** A query with a deadline falls back on spare capacity if it was refused its floor. */
+    Plan withSpare(Plan atFloor, Attempt attempt) {
+=======
+    /** A query with a deadline falls back on spare capacity if it was refused its floor. A preemptible one has nothing else. */
+    Plan withSpare(Plan atFloor, Attempt attempt) {
+        if (attempt.preemptible) {
+            return spare.withTerms(onSpare(attempt), attempt);
+        }
+        Plan reserving = aroundRigidWork(atFloor, attempt);
+>>>>>>> 55539368
         Urgency urgency = attempt.urgency;
+<<<<<<< HEAD
         return urgency == null
                 ? atFloor
                 : spare.withDeadline(orOnSpare(atFloor, attempt, urgency, room), attempt, urgency);
+||||||| constructed merge base
+        return urgency == null ? atFloor : spare.withDeadline(orOnSpare(atFloor, attempt, urgency), attempt, urgency);
+=======
+        return urgency == null ? reserving : spare.withTerms(orOnSpare(reserving, attempt, urgency), attempt);
+    }
+
+    /** Prices ignore preemptible work, so that it never keeps a reservation out. But none is stopped if the same bill can avoid that. */
+    private Plan aroundRigidWork(Plan plan, Attempt attempt) {
+        if (!(plan.verdict() instanceof Verdict.Place place)
+                || attempt.replaces
+                || !BesideRigidWork.isDisplacedBy(plan.claims(), states)) {
+            return plan;
+        }
+        Placement first = place.admission().placement();
+        Plan around = planBy(
+                attempt,
+                states,
+                room -> (query, value, usable) -> pricing.plan(
+                        SparePlanner.withBillOf(query, first, 0),
+                        first.floor(),
+                        value,
+                        new BesideRigidWork(room, usable)));
+        return around.verdict() instanceof Verdict.Place ? around : plan;
+    }
+
+    private Plan onSpare(Attempt attempt) {
+        return planBy(attempt, states, room -> (query, value, usable) -> spare.plan(query, attempt, room, usable));
+>>>>>>> 55539368
     }
 
     /** While it can have neither, the query waits for what stood in the way of its floor, as long as one may come. */
+<<<<<<< HEAD
     private Plan orOnSpare(Plan atFloor, Attempt attempt, Urgency urgency, Room room) {
         if (!(atFloor.verdict() instanceof Verdict.Refuse refuse)) {
+||||||| constructed merge base
+    private Plan orOnSpare(Plan atFloor, Attempt attempt, Urgency urgency) {
+        if (!(atFloor.verdict() instanceof Verdict.Refuse refuse)) {
+=======
+    private Plan orOnSpare(Plan atFloor, Attempt attempt, Urgency urgency) {
+        if (!(atFloor.verdict() instanceof Verdict.Refuse refuse) || !attempt.query.mayBeSlowed()) {
+>>>>>>> 55539368
             return atFloor;
         }
         countAsRefused(attempt, refuse.rejection());
+<<<<<<< HEAD
         Plan onSpare =
                 planBy(attempt, room, freed -> (query, value, usable) -> spare.plan(query, attempt, urgency, freed));
+||||||| constructed merge base
+        Plan onSpare =
+                planBy(attempt, states, room -> (query, value, usable) -> spare.plan(query, attempt, urgency, room));
+=======
+        Plan onSpare = onSpare(attempt);
+>>>>>>> 55539368
         boolean floorMayCome = refuse.rejection().retryable() && !urgency.isTooLateForAFloor(time.now());
         return onSpare.verdict() instanceof Verdict.Refuse && floorMayCome ? atFloor : onSpare;
     }
@@ -62,9 +119,9 @@ final class AttemptPlanner {
                 freed -> new TenantPlanner(freed).plan(attempt.query, attempt.value, planner.apply(freed)));
     }
 
-    /** The prices hear once of each query that is refused, or is refused a floor. */
+    /** The prices hear once of each query that is refused, or is refused a floor. Preemptible work buys none. */
     void countAsRefused(Attempt attempt, Decision.Rejection refusal) {
-        if (!attempt.isQuote && !attempt.countedAsRefused) {
+        if (!attempt.isQuote && !attempt.preemptible && !attempt.countedAsRefused) {
             attempt.countedAsRefused = true;
             pricing.refused(attempt.query, attempt.value, refusal, time.nowS());
         }

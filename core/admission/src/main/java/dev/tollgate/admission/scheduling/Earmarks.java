@@ -5,8 +5,14 @@ import dev.tollgate.admission.state.Overdraft;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
+<<<<<<< HEAD
 import dev.tollgate.admission.waiting.HeldElsewhere;
+||||||| constructed merge base
+=======
+import dev.tollgate.ledger.LoanRule;
+>>>>>>> 55539368
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,21 +42,55 @@ final class Earmarks {
 
     /** All that the cell lacks is asked for at once. Pools come last among the claims, and are wanted before their sites. */
     void book(Booking booking) {
+        booking.deferred = booking.attempt.lostAQuota ? quotasInOrder(booking) : List.of();
+        booking.missing += booking.deferred.size();
         for (int claim = booking.claims.size() - 1; claim >= 0; claim--) {
-            ResourceState resource = resourceOf(booking, claim);
-            long amount = booking.claims.amounts()[claim];
-            resource.markBooked(time.now());
-            if (canEarmark(resource, booking, amount)) {
-                resource.addBooked(amount, 0);
-                booking.earmarked[claim] = true;
-            } else {
-                resource.addBooked(0, amount);
-                shortfalls
-                        .computeIfAbsent(resource.index, index -> new ArrayList<>())
-                        .add(new Shortfall(booking, claim));
+            if (!booking.deferred.contains(claim) && !takeOrAsk(booking, claim)) {
                 booking.missing++;
             }
         }
+        takeDeferred(booking);
+    }
+
+    /**
+     * Two cells may each get the last of one level's quota, and both give up, again and again. So a query that has lost a
+     * quota takes them one at a time, in an order that all cells share, as threads take locks.
+     */
+    private List<Integer> quotasInOrder(Booking booking) {
+        return IntStream.range(0, booking.claims.size())
+                .filter(claim -> resourceOf(booking, claim).rule == LoanRule.QUOTA)
+                .boxed()
+                .sorted(Comparator.comparingInt(claim -> booking.claims.resources()[claim]))
+                .toList();
+    }
+
+    /** Stops at the first that must be asked for. */
+    private void takeDeferred(Booking booking) {
+        while (!booking.deferred.isEmpty()) {
+            int claim = booking.deferred.get(0);
+            booking.deferred = booking.deferred.subList(1, booking.deferred.size());
+            if (!takeOrAsk(booking, claim)) {
+                return;
+            }
+            booking.missing--;
+        }
+    }
+
+    /** Returns whether the cell holds it. */
+    private boolean takeOrAsk(Booking booking, int claim) {
+        ResourceState resource = resourceOf(booking, claim);
+        long amount = booking.claims.amounts()[claim];
+        resource.markBooked(time.now());
+        if (canEarmark(resource, booking, amount)) {
+            resource.addBooked(amount, 0);
+            booking.earmarked[claim] = true;
+        } else {
+            resource.addBooked(0, amount);
+            shortfalls
+                    .computeIfAbsent(resource.index, index -> new ArrayList<>())
+                    .add(new Shortfall(booking, claim));
+        }
+        return booking.earmarked[claim];
     }
 
     /** Gives back all that the booking holds or asks for. */
@@ -62,7 +102,7 @@ final class Earmarks {
             long amount = booking.claims.amounts()[claim];
             if (booking.earmarked[claim]) {
                 resource.addBooked(-amount, 0);
-            } else {
+            } else if (!booking.deferred.contains(claim)) {
                 resource.addBooked(0, -amount);
                 shortfalls.computeIfPresent(resource.index, (index, line) -> {
                     line.removeIf(shortfall -> shortfall.booking == booking);
@@ -90,8 +130,15 @@ final class Earmarks {
         for (Shortfall shortfall : line) {
             if (canEarmark(resource, shortfall.booking, shortfall.amount())) {
                 meet(shortfall, resource);
+<<<<<<< HEAD
             } else if (shortfall.amount() > unclaimed + HeldElsewhere.lentTo(shortfall.booking.attempt, resource)
                     || resource.ownerSilent()) {
+||||||| constructed merge base
+            } else if (shortfall.amount() > unclaimed || resource.ownerSilent()) {
+=======
+            } else if (shortfall.amount() > unclaimed || resource.ownerSilent()) {
+                shortfall.booking.attempt.lostAQuota |= resource.rule == LoanRule.QUOTA;
+>>>>>>> 55539368
                 hopeless.add(shortfall.booking);
                 continue;
             } else {
@@ -133,6 +180,8 @@ final class Earmarks {
         shortfall.booking.earmarked[shortfall.claim] = true;
         if (resource.rule.isPool()) {
             states.siteOf(resource).touch();
+        } else if (resource.rule == LoanRule.QUOTA) {
+            takeDeferred(shortfall.booking);
         }
         shortfall.booking.gotOne(listener);
     }

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Backlog;
 import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.admission.state.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -18,6 +20,9 @@ import java.util.stream.Collectors;
 /**
  * The queries that are due to be planned. Each tenant has its own queue, and the one that has had least planning time
  * goes next: start-time fair queueing. So a tenant that floods the cell delays, and is refused for, only its own queue.
+ *
+ * <p>A batch is answered only once all of it is decided, and its admitted queries hold their room idle until then. So
+ * while the backlog is short, deep queues pool their turns, and spend them on whichever query came first.
  */
 public final class Intake {
     /** Planning yields after this long, so that renewals, echoes and commits do not wait behind a backlog. */
@@ -29,8 +34,21 @@ public final class Intake {
     /** Past this delay a heavy tenant's new queries are refused at once, since a queue that only grows helps nobody. */
     private static final long MAX_DELAY = 750 * Timeline.MILLISECOND;
 
+<<<<<<< HEAD
     private static final int PLANS_TIMED_TOGETHER = 8;
 
+||||||| constructed merge base
+=======
+    /** A longer queue than this is deep. Shallow ones keep their own turns. */
+    private static final int SHALLOW = 8;
+
+    // Turns are pooled while the oldest query has waited between these. Crowds that come together are still mixed.
+    private static final long POOLED_FROM = 2 * TURN;
+    private static final long POOLED_UNTIL = MAX_DELAY / 3;
+
+    private static final Comparator<Lane> OLDEST = Comparator.comparingLong(lane -> lane.oldestAt);
+
+>>>>>>> 55539368
     private static final class Lane implements Comparable<Lane> {
         /** Those that were planned before, which go first. */
         final Deque<Attempt> again = new ArrayDeque<>(2);
@@ -40,6 +58,7 @@ public final class Intake {
         /** The planning time that it has had, counted on from that of the lane that was being served when it came. */
         long served;
 
+<<<<<<< HEAD
         /** The estimated planning time of what it holds. */
         long queued;
 
@@ -49,6 +68,13 @@ public final class Intake {
         private long quickest = Long.MAX_VALUE;
         private int timed;
 
+||||||| constructed merge base
+=======
+        boolean pooled;
+        /** While it is pooled, when its first query came. */
+        long oldestAt;
+
+>>>>>>> 55539368
         Lane(long order, long served) {
             this.order = order;
             this.served = served;
@@ -65,6 +91,10 @@ public final class Intake {
 
         boolean isEmpty() {
             return again.isEmpty() && arrivals.isEmpty();
+        }
+
+        boolean isDeep() {
+            return again.isEmpty() && arrivals.size() > SHALLOW;
         }
 
         @Override
@@ -105,11 +135,22 @@ public final class Intake {
                 next.add(lane);
             }
         }
+        PriorityQueue<Lane> pooled = pooledLanes();
         virtualTime = next.isEmpty() ? virtualTime : next.element().served;
         for (long taken = 0; taken < TURN && !next.isEmpty() && next.element().served < virtualTime + TURN; ) {
             Lane lane = next.remove();
+<<<<<<< HEAD
             Attempt attempt = lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
             count(attempt, -1);
+||||||| constructed merge base
+            Attempt attempt = lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
+            size--;
+=======
+            Attempt attempt = lane.pooled
+                    ? takeOldest(pooled)
+                    : lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
+            size--;
+>>>>>>> 55539368
             due.add(attempt);
             lane.served += estimate(attempt);
             taken += estimate(attempt);
@@ -118,6 +159,33 @@ public final class Intake {
             }
         }
         return due;
+    }
+
+    private PriorityQueue<Lane> pooledLanes() {
+        long delay = longestDelay();
+        PriorityQueue<Lane> pooled = new PriorityQueue<>(OLDEST);
+        for (Lane lane : lanes.values()) {
+            lane.pooled = delay > POOLED_FROM && delay < POOLED_UNTIL && lane.isDeep();
+            if (lane.pooled) {
+                pool(lane, pooled);
+            }
+        }
+        return pooled;
+    }
+
+    private static void pool(Lane lane, PriorityQueue<Lane> pooled) {
+        lane.oldestAt = lane.arrivals.element().arrivedAt;
+        pooled.add(lane);
+    }
+
+    private static Attempt takeOldest(PriorityQueue<Lane> pooled) {
+        Lane oldest = pooled.remove();
+        Attempt attempt = oldest.arrivals.remove();
+        oldest.pooled = oldest.isDeep();
+        if (oldest.pooled) {
+            pool(oldest, pooled);
+        }
+        return attempt;
     }
 
     void planned(Attempt attempt, long took) {
@@ -137,6 +205,7 @@ public final class Intake {
         }
     }
 
+<<<<<<< HEAD
     private void count(Attempt attempt, int change) {
         Lane lane = requireNonNull(lanes.get(attempt.query.tenant()));
         busyLanes -= Long.signum(lane.queued);
@@ -147,12 +216,24 @@ public final class Intake {
     }
 
     /** A late queue is its tenant's fault if it would be late with the leader to itself, or is most of the backlog. */
+||||||| constructed merge base
+=======
+    /** A delay alone blames nobody: a paused leader, or a log that another tenant has filled, delays every queue alike. */
+>>>>>>> 55539368
     boolean isOverloaded(String tenant) {
         Lane lane = lanes.get(tenant);
+<<<<<<< HEAD
         return lane != null
                 && delay(lane) > MAX_DELAY
                 && (lane.arrivals.size() * lane.timePerPlan > MAX_DELAY
                         || Backlog.blames(lane.queued, queued, busyLanes, TURN));
+||||||| constructed merge base
+        return lane != null && delay(lane) > MAX_DELAY;
+=======
+        return lane != null
+                && delay(lane) > MAX_DELAY
+                && !FairShare.areFewQueries(lane.arrivals.size(), size, lanes.size());
+>>>>>>> 55539368
     }
 
     Set<String> overloadedTenants() {
@@ -187,6 +268,6 @@ public final class Intake {
     }
 
     private static long estimate(Attempt attempt) {
-        return TIME_PER_INPUT * attempt.query.inputs().size();
+        return TIME_PER_INPUT * attempt.inputs;
     }
 }

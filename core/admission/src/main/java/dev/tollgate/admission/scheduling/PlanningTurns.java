@@ -5,7 +5,9 @@ import static dev.tollgate.admission.attempts.Attempt.State.DONE;
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.admission.waiting.Rank;
 import dev.tollgate.admission.waiting.WaitingRoom;
+import dev.tollgate.placement.Verdict;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -28,7 +30,7 @@ public final class PlanningTurns {
     private static final int CROWD = 8;
 
     /** Of a crowd that comes together, those that take least for their value have the room first. */
-    private static final Comparator<Attempt> LEAST_BULKY = Comparator.comparingDouble(attempt -> attempt.bulk);
+    private static final Comparator<Attempt> LEAST_BULKY = Comparator.comparing(Rank::onArrival);
 
     private final LeaderContext context;
     private final Timeline time;
@@ -37,9 +39,13 @@ public final class PlanningTurns {
     private final Drafts drafts;
     private final Consumer<Attempt> wake;
     private final BiConsumer<Attempt, @Nullable Plan> plan;
+    private final TimeoutPolicy timeouts;
 
     /** A budget, and a replacement's credit, rest on the latest possible date, which a new leader must first learn. */
     private final boolean needsLatestDate;
+
+    /** The turn whose drafts are being made, while the leader takes its next inputs. */
+    private List<Attempt> drafting = List.of();
 
     private long slowTurnAt = Timeline.LONG_AGO;
     private long waitersRestUntil = Timeline.LONG_AGO;
@@ -52,11 +58,13 @@ public final class PlanningTurns {
             LeaderContext context,
             Intake intake,
             WaitingRoom waitingRoom,
+            TimeoutPolicy timeouts,
             Consumer<Attempt> wake,
             BiConsumer<Attempt, @Nullable Plan> plan) {
         this.context = context;
         this.intake = intake;
         this.waitingRoom = waitingRoom;
+        this.timeouts = timeouts;
         this.wake = wake;
         this.plan = plan;
         needsLatestDate = context.states().ledger().liveLeases() > 0
@@ -67,22 +75,37 @@ public final class PlanningTurns {
     }
 
     long nextDue() {
+        if (!drafting.isEmpty()) {
+            return time.now();
+        }
         long waiters = waitingRoom.mayHaveNext() ? waitersRestUntil : Timeline.NEVER;
         long due = context.proposals().backedUp() ? Timeline.NEVER : intake.isEmpty() ? waiters : time.now();
         return Math.max(due, plansFrom());
     }
 
-    /** One turn of planning: new queries in fair order, and then some that have waited. */
+    /**
+     * One turn of planning: new queries in fair order, and then some that have waited. A crowd is only drafted in this
+     * turn, and is booked in the next.
+     */
     public void planSome() {
         if (time.now() < plansFrom()) {
+            intake.putBack(takeDrafted());
             return;
         }
         long before = context.outbox().stopwatch();
-        if (!intake.isEmpty() && !context.proposals().backedUp()) {
-            planArrivals(intake.takeTurn());
+        boolean wasDrafting = !drafting.isEmpty();
+        if (wasDrafting) {
+            List<Attempt> due = takeDrafted();
+            List<Attempt> left = bookDrafts(due, true);
+            planArrivals(left, left.size() < due.size(), before + Intake.TURN);
+        } else if (hasArrivals()) {
+            planArrivals(draftAhead(), false, before + Intake.TURN);
         }
-        if (waitingRoom.mayHaveNext() && time.now() >= waitersRestUntil) {
+        if (drafting.isEmpty() && waitingRoom.mayHaveNext() && time.now() >= waitersRestUntil) {
             planWaiters();
+        }
+        if (wasDrafting && hasArrivals()) {
+            planArrivals(draftAhead(), true, before + Intake.TURN);
         }
         if (context.outbox().stopwatch() - before > 2 * Intake.TURN) {
             slowTurnAt = time.now();
@@ -101,19 +124,40 @@ public final class PlanningTurns {
         return time.now() - slowTurnAt < Timeline.SECOND;
     }
 
-    private void planArrivals(List<Attempt> due) {
+    private boolean hasArrivals() {
+        return !intake.isEmpty() && !context.proposals().backedUp();
+    }
+
+    /** Takes the next turn's queries, and returns them unless they are being drafted. */
+    private List<Attempt> draftAhead() {
+        List<Attempt> due = intake.takeTurn();
         due.removeIf(attempt -> attempt.is(DONE));
         if (due.size() >= CROWD) {
             due.sort(LEAST_BULKY);
         }
-        long turnEnds = context.outbox().stopwatch() + Intake.TURN;
+        if (!drafts.begin(due, context.outbox().stopwatch() + Intake.TURN)) {
+            return due;
+        }
+        drafting = due;
+        return List.of();
+    }
+
+    private List<Attempt> takeDrafted() {
+        List<Attempt> due = drafting;
+        drafting = List.of();
+        drafts.finish();
+        return due;
+    }
+
+    /** Unless the turn has {@code progressed} already, it plans at least one, however late it is. */
+    private void planArrivals(List<Attempt> due, boolean progressed, long turnEnds) {
         List<Attempt> left = due;
-        for (int round = 0; round < DRAFTING_ROUNDS && drafts.make(left, turnEnds); round++) {
-            left = bookDrafts(left);
+        for (int round = 1; round < DRAFTING_ROUNDS && !left.isEmpty() && drafts.make(left, turnEnds); round++) {
+            left = bookDrafts(left, false);
         }
         for (int place = 0; place < left.size(); place++) {
             long before = context.outbox().stopwatch();
-            if (before > turnEnds && (place > 0 || left.size() < due.size())) {
+            if (before > turnEnds && (progressed || place > 0 || left.size() < due.size())) {
                 intake.putBack(left.subList(place, left.size()));
                 return;
             }
@@ -125,19 +169,30 @@ public final class PlanningTurns {
     }
 
     /** Returns those that had no draft, or whose draft has fallen. */
-    private List<Attempt> bookDrafts(List<Attempt> drafted) {
+    private List<Attempt> bookDrafts(List<Attempt> drafted, boolean afterInputs) {
         List<Attempt> left = new ArrayList<>();
         for (int place = 0; place < drafted.size(); place++) {
             Attempt attempt = drafted.get(place);
-            Plan draft = drafts.standing(place);
-            if (draft == null) {
+            if (attempt.is(DONE)) {
+                continue;
+            }
+            Plan standing = drafts.standing(place);
+            Plan draft = standing != null ? standing : drafts.repriced(place);
+            if (draft == null || (afterInputs && wouldWait(attempt, draft))) {
                 left.add(attempt);
             } else {
+                attempt.planningTime = drafts.took(place);
                 plan.accept(attempt, draft);
                 intake.planned(attempt, attempt.planningTime);
             }
         }
         return left;
+    }
+
+    /** What it would wait for may have come while it was drafted, and then nothing would wake it. */
+    private boolean wouldWait(Attempt attempt, Plan draft) {
+        return draft.verdict() instanceof Verdict.Refuse refuse
+                && timeouts.finalAt(attempt, refuse.rejection()) > time.now();
     }
 
     /** One at a time, so that each sees what those before it have left. */

@@ -4,28 +4,28 @@ import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.Room;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Resource;
+import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
-/** A tenant's limits whose use depends on the placement: its bandwidth quota and its budgets. */
+/** The limits of a tenant's levels whose use depends on the placement: bandwidth quotas and budgets. */
 record TenantLimits(List<ResourceState> bandwidth, List<ResourceState> budgets) {
-    private static final TenantLimits NONE = new TenantLimits(List.of(), List.of());
-
-    static TenantLimits of(TenantLimit tenant, Room room) {
-        if (tenant.maxGbps() == null && tenant.maxDailyUsd() == null && tenant.maxMonthlyUsd() == null) {
-            return NONE;
-        }
+    static TenantLimits of(Tenant tenant, Room room) {
+        List<ResourceState> bandwidth = new ArrayList<>();
         List<ResourceState> budgets = new ArrayList<>();
-        for (BillingPeriod period : BillingPeriod.values()) {
-            if (period.capOf(tenant) != null) {
-                budgets.add(room.named(period.budgetName(tenant.name())));
+        for (TenantLimit level : tenant.levels()) {
+            if (level.maxGbps() != null) {
+                bandwidth.add(room.named(Resource.bandwidthQuotaName(level.name())));
+            }
+            for (BillingPeriod period : BillingPeriod.values()) {
+                if (period.capOf(level) != null) {
+                    budgets.add(room.named(period.budgetName(level.name())));
+                }
             }
         }
-        return new TenantLimits(
-                tenant.maxGbps() == null ? List.of() : List.of(room.named(Resource.bandwidthQuotaName(tenant.name()))),
-                budgets);
+        return new TenantLimits(bandwidth, budgets);
     }
 
     boolean isEmpty() {

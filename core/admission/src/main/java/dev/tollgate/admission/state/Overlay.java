@@ -4,7 +4,12 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
 import java.util.List;
 import java.util.function.BiFunction;
+<<<<<<< HEAD
 import java.util.function.Predicate;
+||||||| constructed merge base
+=======
+import java.util.function.UnaryOperator;
+>>>>>>> 55539368
 import org.jspecify.annotations.Nullable;
 
 /** A room in which altered copies stand in for some resources. It serves one plan, since the copies follow no change. */
@@ -12,6 +17,7 @@ final class Overlay implements Room {
     private final Room base;
     private final @Nullable ResourceState[] copies;
     private final boolean drainsAreOver;
+    private @Nullable UnaryOperator<ResourceState> onFirstRead;
 
     private Overlay(Room base, boolean drainsAreOver) {
         this.base = base;
@@ -28,6 +34,12 @@ final class Overlay implements Room {
             int resource = claims.resources()[claim];
             overlay.copies[resource] = alter.apply(overlay.get(resource), claims.amounts()[claim]);
         }
+        return overlay;
+    }
+
+    static Room lazy(Room base, UnaryOperator<ResourceState> alter) {
+        Overlay overlay = new Overlay(base, base.drainsAreOver());
+        overlay.onFirstRead = alter;
         return overlay;
     }
 
@@ -62,6 +74,9 @@ final class Overlay implements Room {
 
     @Override
     public ResourceState get(int resource) {
+        if (onFirstRead != null && copies[resource] == null) {
+            copies[resource] = onFirstRead.apply(base.get(resource));
+        }
         ResourceState copy = copies[resource];
         return copy == null ? base.get(resource) : copy;
     }

@@ -1,22 +1,34 @@
 package dev.tollgate.admission.state;
 
 import dev.tollgate.admission.Message;
+<<<<<<< HEAD
 import java.util.Arrays;
 import java.util.List;
+||||||| constructed merge base
+=======
+import dev.tollgate.admission.WholeGossip;
+>>>>>>> 55539368
 import org.jspecify.annotations.Nullable;
 
 /** What a leader has heard from another cell, and when it next writes to it. */
 public final class Peer {
     public final int cell;
+    public final Receipts receipts = new Receipts();
 
     private Message.@Nullable Gossip latest;
     private long heardAt;
     private boolean silent;
+<<<<<<< HEAD
     /** Its latest gossip that this leader has heard, or heard of. */
     private Message.Sent known = Message.Sent.NOTHING;
 
     private boolean usesRoom = true;
     private long sentAt = Timeline.LONG_AGO;
+||||||| constructed merge base
+    private long sentAt = Timeline.LONG_AGO;
+=======
+    private long quietUntil = Timeline.LONG_AGO;
+>>>>>>> 55539368
     private boolean urgent;
     private long offeredVersion;
     private long offerAgainAt = Timeline.LONG_AGO;
@@ -26,7 +38,7 @@ public final class Peer {
         heardAt = now;
     }
 
-    /** However old it is. */
+    /** With all its lines, however old it is. The next gossip changes its arrays. */
     public Message.@Nullable Gossip latest() {
         return latest;
     }
@@ -45,16 +57,29 @@ public final class Peer {
         return silent;
     }
 
-    /** False if a later message has already been heard. */
+    /** False if a later message has already been heard, or if this one builds on one that has not. */
     public boolean isNews(Message.Gossip gossip) {
+<<<<<<< HEAD
         return latest == null || nameOf(gossip).follows(nameOf(latest));
+||||||| constructed merge base
+        return latest == null
+                || gossip.epoch() > latest.epoch()
+                || (gossip.epoch() == latest.epoch() && gossip.stamp() > latest.stamp());
+=======
+        return (latest == null || gossip.follows(latest.epoch(), latest.stamp()))
+                && WholeGossip.canComplete(gossip, latest);
+    }
+
+    public Message.@Nullable Receipt receipt() {
+        return latest == null ? null : new Message.Receipt(latest.epoch(), latest.stamp());
+>>>>>>> 55539368
     }
 
     void heard(Message.Gossip gossip, long now) {
         if (latest != null && gossip.epoch() > latest.epoch()) {
             offerAgainAt = Timeline.LONG_AGO;
         }
-        latest = gossip;
+        latest = WholeGossip.complete(gossip, latest);
         heardAt = now;
         silent = false;
         heardOf(nameOf(gossip));
@@ -107,8 +132,8 @@ public final class Peer {
         urgent = true;
     }
 
-    public long nextSendAt(long leastGap) {
-        return urgent ? sentAt + leastGap : Timeline.NEVER;
+    public long nextSendAt() {
+        return urgent ? quietUntil : Timeline.NEVER;
     }
 
     /** Whether its leader lacks that version of the configuration, and no copy is likely to be on its way. */
@@ -122,8 +147,13 @@ public final class Peer {
         offerAgainAt = arrivesBy;
     }
 
-    public void sent(long now) {
+    /** The next message goes no sooner than that. */
+    public void sent(long nextAt) {
         urgent = false;
-        sentAt = now;
+        quietUntil = nextAt;
+    }
+
+    public void delay(long by) {
+        quietUntil += by;
     }
 }

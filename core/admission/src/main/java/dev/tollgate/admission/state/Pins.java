@@ -30,7 +30,11 @@ public final class Pins {
 
     /** A fresh term covers any other. */
     public static boolean mayBeNeededBy(HeldLease lease) {
-        return lease.lengthMs() > Loans.USUAL_LEASE_S * 1000;
+        return mayBeNeededFor(lease.lengthMs());
+    }
+
+    public static boolean mayBeNeededFor(long lengthMs) {
+        return lengthMs > Loans.USUAL_LEASE_S * 1000;
     }
 
     /** Lists those on the owner's resources that end after that lease time. */
@@ -62,10 +66,31 @@ public final class Pins {
 
     public void remove(@Nullable HeldLease lease) {
         count(lease, -1);
+<<<<<<< HEAD
         if (lease != null && outlastsATerm(lease)) {
             for (int resource : lease.claims().resources()) {
                 states.termOwnersOf(resource).forEach(ended::set);
             }
+||||||| constructed merge base
+        if (lease != null
+                && mayBeNeededBy(lease)
+                && lease.deadlineMs() > states.ledger().clockMs() + Terms.TERM_MS) {
+            for (int resource : lease.claims().resources()) {
+                states.termOwnersOf(resource).forEach(ended::set);
+            }
+=======
+        if (lease != null
+                && mayBeNeededBy(lease)
+                && lease.deadlineMs() > states.ledger().clockMs() + Terms.TERM_MS) {
+            noteEnded(lease.claims());
+        }
+    }
+
+    /** See {@link #haveEnded}. */
+    public void noteEnded(Claims claims) {
+        for (int resource : claims.resources()) {
+            states.termOwnersOf(resource).forEach(ended::set);
+>>>>>>> 55539368
         }
     }
 
@@ -76,13 +101,13 @@ public final class Pins {
     }
 
     /** The end of the pin of a lease with that deadline and length. */
-    private static long endOf(long deadlineMs, long lengthMs) {
+    public static long endOf(long deadlineMs, long lengthMs) {
         long stepMs = Math.max(FINEST_STEP_MS, Long.highestOneBit(lengthMs) / 64);
         return (deadlineMs / stepMs + 1) * stepMs;
     }
 
     /** Adds the claims, or with a sign of -1 takes them away again. */
-    private void count(Claims claims, long endMs, int sign) {
+    public void count(Claims claims, long endMs, int sign) {
         for (int claim = 0; claim < claims.size(); claim++) {
             if (!states.get(claims.resources()[claim]).owned) {
                 amounts.computeIfAbsent(claims.resources()[claim], resource -> new TreeMap<>())

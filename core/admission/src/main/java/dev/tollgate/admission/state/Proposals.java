@@ -36,12 +36,14 @@ public final class Proposals {
         default void abandoned() {}
     }
 
+    private record Unsent(Entry entry, int weight) {}
+
     private final long epoch;
     private final Timeline time;
     private final ResourceStates states;
     private final Outbox outbox;
     private final Deque<Listener> listeners = new ArrayDeque<>();
-    private final Deque<Entry> unsent = new ArrayDeque<>();
+    private final Deque<Unsent> unsent = new ArrayDeque<>();
     private long lastSeq;
     private long lastAppliedSeq;
     private long lastSentAt = Timeline.LONG_AGO;
@@ -54,10 +56,15 @@ public final class Proposals {
     }
 
     public void add(Entry entry, Listener listener) {
+        add(entry, weight(entry), listener);
+    }
+
+    /** For a caller that knows the entry's weight, since reading a query again costs many cache misses. */
+    public void add(Entry entry, int weight, Listener listener) {
         if (entry instanceof Entry.Amend amend) {
             states.expect(amend.charter());
         }
-        unsent.add(entry);
+        unsent.add(new Unsent(entry, weight));
         listeners.add(listener);
     }
 
@@ -65,7 +72,7 @@ public final class Proposals {
     public void addFirst(Entry entry) {
         Deque<Listener> later = new ArrayDeque<>();
         unsent.forEach(waiting -> later.addFirst(listeners.removeLast()));
-        unsent.addFirst(entry);
+        unsent.addFirst(new Unsent(entry, weight(entry)));
         listeners.add(outcome -> {});
         listeners.addAll(later);
     }
@@ -119,12 +126,13 @@ public final class Proposals {
         if (nextFlush() > time.now()) {
             return;
         }
+
         lastSentAt = time.now();
         while (!unsent.isEmpty()) {
             List<Entry> entries = new ArrayList<>();
             for (int weight = 0; weight < MAX_BATCH_WEIGHT && !unsent.isEmpty(); ) {
-                weight += weight(unsent.element());
-                entries.add(unsent.remove());
+                weight += unsent.element().weight;
+                entries.add(unsent.remove().entry);
             }
             outbox.propose(new Batch(epoch, ++lastSeq, wallMs, entries));
         }
@@ -152,7 +160,8 @@ public final class Proposals {
         return entry instanceof Entry.Reject reject ? weight(reject.query()) : 1;
     }
 
-    private static int weight(Query query) {
+    /** An admission weighs one more for each part. */
+    public static int weight(Query query) {
         return 1 + query.inputs().size() + query.labels().size() + (int) (Footprint.of(query) >> 10);
     }
 }

@@ -1,11 +1,14 @@
 package dev.tollgate.admission.state;
 
-import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Resource;
+<<<<<<< HEAD
 import java.util.List;
+||||||| constructed merge base
+=======
+import java.util.BitSet;
+>>>>>>> 55539368
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One resource as this cell's leader sees it: the committed accounts, and what it has planned ahead of them. Each group
@@ -23,6 +26,9 @@ public final class ResourceState implements Cloneable {
     private Consumer<ResourceState> onChange;
     boolean changed;
 
+    /** The resources that have changed in any way since a {@link FrozenRoom} was last made. */
+    private final BitSet unfrozen;
+
     // From the ledger.
     private Resource resource;
     private long nominal;
@@ -36,6 +42,7 @@ public final class ResourceState implements Cloneable {
     private long held;
     private long lastBookedAt = Timeline.LONG_AGO;
 
+<<<<<<< HEAD
     // Room that an owner holds for a borrower's query. The borrower's waiting room asks, and the owner's agrees.
     private Message.@Nullable Awaited awaited;
     private int awaitedBy;
@@ -51,6 +58,14 @@ public final class ResourceState implements Cloneable {
     private long passing;
     private Message.Hold othersHold = Message.Hold.NONE;
 
+||||||| constructed merge base
+    // Room that an owner holds for a borrower's query. The borrower's waiting room asks, and the owner's agrees.
+    private Message.@Nullable Awaited awaited;
+    private int awaitedBy;
+    private boolean ownerHolds;
+
+=======
+>>>>>>> 55539368
     // From the probes.
     private long healthy = Long.MAX_VALUE;
     private long healthFellAt = Timeline.LONG_AGO;
@@ -71,7 +86,9 @@ public final class ResourceState implements Cloneable {
     private boolean nothingElse;
     private long mostYielded = Long.MAX_VALUE;
 
-    ResourceState(int index, int line, Resource resource, boolean owned, Consumer<ResourceState> onChange) {
+    ResourceState(
+            int index, int line, Resource resource, boolean owned, Consumer<ResourceState> onChange, BitSet unfrozen) {
+        this.unfrozen = unfrozen;
         this.index = index;
         this.line = line;
         this.resource = resource;
@@ -110,11 +127,12 @@ public final class ResourceState implements Cloneable {
         return lacking;
     }
 
-    /** For a query that has waited long. */
+    /** Kept free for a waiting query of any cell. Only plans heed it. */
     public long held() {
         return held;
     }
 
+<<<<<<< HEAD
     public Message.Hold ownHold() {
         return ownHold.with(held, passing);
     }
@@ -158,6 +176,27 @@ public final class ResourceState implements Cloneable {
                 : Math.max(0, Math.min(Math.min(wanted, mostYielded), attainable() - need()));
     }
 
+||||||| constructed merge base
+    public Message.@Nullable Awaited awaited() {
+        return awaited;
+    }
+
+    public int awaitedBy() {
+        return awaitedBy;
+    }
+
+    /** Whether the owner has agreed to hold what is awaited. */
+    public boolean ownerHolds() {
+        return ownerHolds;
+    }
+
+    /** If it is owned, the held room that the borrower cannot have. */
+    public long heldAgainst(int borrower) {
+        return ownerHolds && awaitedBy == borrower ? 0 : held;
+    }
+
+=======
+>>>>>>> 55539368
     public long lastBookedAt() {
         return lastBookedAt;
     }
@@ -220,11 +259,11 @@ public final class ResourceState implements Cloneable {
 
     /** What this cell has reserved or planned. */
     public long need() {
-        return reserved + earmarked + lacking + held;
+        return reserved + earmarked + lacking;
     }
 
     public long used() {
-        return nothingElse ? 0 : Math.max(0, need() + usedByOthers);
+        return nothingElse ? 0 : Math.max(0, need() + held + usedByOthers);
     }
 
     /** What the cell may reserve without asking anyone. */
@@ -252,7 +291,18 @@ public final class ResourceState implements Cloneable {
     public long free() {
         return nothingElse && rule == LoanRule.SITE_OR_LINK
                 ? ownRoom
+<<<<<<< HEAD
                 : Math.max(ownRoom, Math.min(capacity(), attainable() - need() - yielded()));
+||||||| constructed merge base
+                : Math.max(ownRoom, Math.min(capacity(), attainable() - need()));
+=======
+                : Math.max(ownRoom, Math.min(capacity(), attainable() - need() - held));
+    }
+
+    /** What would be free if nothing were held. */
+    public long unreserved() {
+        return Math.max(0, attainable() - need());
+>>>>>>> 55539368
     }
 
     /** Whether capacity or health has fallen below what is already earmarked. */
@@ -270,10 +320,12 @@ public final class ResourceState implements Cloneable {
             changed = true;
             onChange.accept(this);
         }
+        unfrozen.set(index);
     }
 
     public void markBooked(long now) {
         lastBookedAt = now;
+        unfrozen.set(index);
     }
 
     public void addBooked(long moreEarmarked, long moreLacking) {
@@ -287,6 +339,7 @@ public final class ResourceState implements Cloneable {
         touch();
     }
 
+<<<<<<< HEAD
     /** Only its rank counts. */
     public void setOwnHold(Message.Hold hold) {
         ownHold = hold;
@@ -323,6 +376,21 @@ public final class ResourceState implements Cloneable {
         }
     }
 
+||||||| constructed merge base
+    public void setAwaited(Message.@Nullable Awaited wish, int byCell) {
+        awaited = wish;
+        awaitedBy = byCell;
+    }
+
+    public void setOwnerHolds(boolean holds) {
+        if (ownerHolds != holds) {
+            ownerHolds = holds;
+            touch();
+        }
+    }
+
+=======
+>>>>>>> 55539368
     public void setHealthy(long millicores, long now) {
         if (healthy != millicores) {
             healthFellAt = millicores < healthy ? now : healthFellAt;
@@ -333,14 +401,24 @@ public final class ResourceState implements Cloneable {
 
     public void setReachable(boolean answers) {
         reachable = answers;
+        unfrozen.set(index);
     }
 
     /** For a resource that the cell owns. */
+<<<<<<< HEAD
     public void setLent(long lent, long othersUse, long tentativeUse) {
         if (tentative != tentativeUse) {
             tentative = tentativeUse;
             touch();
         }
+||||||| constructed merge base
+    public void setLent(long lent, long othersUse, long withSilentCells) {
+        stranded = withSilentCells;
+=======
+    public void setLent(long lent, long othersUse, long withSilentCells) {
+        stranded = withSilentCells;
+        unfrozen.set(index);
+>>>>>>> 55539368
         setLoans(lent, Long.MAX_VALUE, othersUse, false);
     }
 
@@ -362,6 +440,7 @@ public final class ResourceState implements Cloneable {
 
     public void setMayBeDraining(boolean doubtful) {
         mayBeDraining = doubtful;
+        unfrozen.set(index);
     }
 
     private void setLoans(long amount, long ceiling, long othersUse, boolean silent) {

@@ -3,11 +3,24 @@ package dev.tollgate.admission.state;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Estate;
+<<<<<<< HEAD
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
+||||||| constructed merge base
+=======
+import dev.tollgate.model.Guarantees;
+>>>>>>> 55539368
 import dev.tollgate.placement.AvailableCapacity;
 import java.util.List;
+<<<<<<< HEAD
 import java.util.function.Predicate;
+||||||| constructed merge base
+=======
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+>>>>>>> 55539368
 
 /**
  * The resources as a planner sees them. A plan often supposes that some claims have ended. It does so through an
@@ -34,9 +47,42 @@ public interface Room extends AvailableCapacity {
         return get(estate().resourceIndex(resource));
     }
 
+    /** What neither reservations nor rigid preemptible work take. Room that is held or guaranteed, but idle, is spare too. */
+    default long spareToShare(int resource, @Nullable String replaced) {
+        return Math.max(
+                0,
+                capacity(resource)
+                        - used(resource)
+                        + get(resource).held()
+                        - spareDemand().rigidWithout(replaced, resource));
+    }
+
+    /** By tenant, the guaranteed millicores that nobody has reserved. There are none unless it is a site. */
+    default Map<String, Long> idleGuarantees(int resource) {
+        Map<String, Long> idle = new TreeMap<>();
+        for (ResourceState pool : poolsOf(get(resource))) {
+            String name = pool.resource().name();
+            long amount = pool.capacity() - pool.used() + pool.held();
+            if (amount > 0 && !Guarantees.isShared(name)) {
+                idle.put(Guarantees.tenantOf(name), amount);
+            }
+        }
+        return idle;
+    }
+
     /** As if those claims had been released. */
     default Room without(Claims claims) {
         return Overlay.of(this, claims, ResourceState::copyWithout);
+    }
+
+    /** As if that much of each resource had been released. Only those that a plan reads are asked about. */
+    default Room without(ToLongFunction<ResourceState> released) {
+        return Overlay.lazy(this, state -> state.copyWithout(released.applyAsLong(state)));
+    }
+
+    /** As if those amounts were taken too. */
+    default Room with(Claims claims) {
+        return Overlay.of(this, claims, (state, amount) -> state.copyWithout(-amount));
     }
 
     /** As if at least those amounts were free. */
@@ -66,7 +112,8 @@ public interface Room extends AvailableCapacity {
 
     @Override
     default long ownUse(int resource) {
-        return get(resource).need();
+        ResourceState state = get(resource);
+        return state.need() + (state.owned ? state.held() : 0);
     }
 
     @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tollgate.ledger.Tally;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Problem;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,7 +45,8 @@ public record CellReport(
         List<CapacityView.ReplicaView> replicas,
         @Nullable Long inLine,
         long dateErrorMs,
-        long dateDoubtMs) {
+        long dateDoubtMs,
+        List<Problem> archiveProblems) {
 
     /**
      * This leader's contact with another cell.
@@ -59,6 +61,7 @@ public record CellReport(
         withheld = requireNonNullElse(withheld, new long[reserved.length]);
         peers = requireNonNullElse(peers, List.of());
         replicas = requireNonNullElse(replicas, List.of());
+        archiveProblems = requireNonNullElse(archiveProblems, List.of());
     }
 
     /** A cell may not have taken up the latest topology yet. */
@@ -108,6 +111,7 @@ public record CellReport(
                 states,
                 inLine,
                 dateErrorMs,
-                dateDoubtMs);
+                dateDoubtMs,
+                archiveProblems);
     }
 }

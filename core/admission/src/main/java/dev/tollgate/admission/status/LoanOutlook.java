@@ -58,6 +58,7 @@ public final class LoanOutlook {
         long nowMs = ledger.clockMs();
         long termLeftMs = term.remainingMs(nowMs);
         long kept = ledger.estate().resource(resource).isBudget() ? amount : 0;
+        kept += term.impliedShare(resource, ledger.estate());
         long leased = 0;
         long leasedForMs = 0;
         for (TermRequest.Pin pin : term.request().pins()) {

@@ -6,6 +6,7 @@ import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.CapacityView.CellView;
 import dev.tollgate.model.CapacityView.Figures;
 import dev.tollgate.model.CapacityView.LoanView;
+import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.CapacityView.ResourceView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
@@ -126,7 +127,7 @@ final class MergedReports {
             if (report.knows(index)) {
                 reserved += report.reserved()[index];
                 idle += Math.max(0, usable(report, index) - report.reserved()[index]);
-                held += report.held()[index];
+                held = Math.max(held, report.held()[index]);
             }
         }
         CellReport owner = byCell.get(estate.resource(index).owner());
@@ -185,7 +186,7 @@ final class MergedReports {
                 reports.stream().anyMatch(report -> report.fencedCells().contains(cell));
         CellReport report = byCell.get(cell);
         return report == null
-                ? new CellView(nameOf(cell), 0, false, null, fenced, 0, 0, 0, 0, List.of())
+                ? new CellView(nameOf(cell), 0, false, null, fenced, 0, 0, 0, 0, List.of(), List.of())
                 : new CellView(
                         nameOf(cell),
                         report.tally().events(),
@@ -196,7 +197,8 @@ final class MergedReports {
                         requireNonNullElse(report.inLine(), report.waiting()),
                         report.tally().admitted(),
                         report.tally().rejected(),
-                        report.replicas());
+                        report.replicas().stream().filter(one -> !one.standby()).toList(),
+                        report.replicas().stream().filter(ReplicaView::standby).toList());
     }
 
     /** If not, all that it has borrowed is counted already, as stranded. */

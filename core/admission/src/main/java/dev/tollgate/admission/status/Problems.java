@@ -155,6 +155,7 @@ public final class Problems {
                 found.add(new Problem(Problem.LINK_UNREACHABLE, name, "The link " + name + " is cut."));
             }
         }
+        found.addAll(report.archiveProblems());
         if (report.dateErrorMs() != 0) {
             found.add(dateWrong(report.leader(), report.dateErrorMs()));
         }
@@ -163,11 +164,71 @@ public final class Problems {
         }
         for (ReplicaView replica : report.replicas()) {
             String who = "The replica " + replica.name();
-            if (replica.state() == ReplicaView.State.SILENT) {
+            if (replica.state() == ReplicaView.State.SILENT && !replica.standby()) {
                 found.add(new Problem(Problem.REPLICA_SILENT, replica.name(), who + " does not answer its leader."));
             } else if (replica.state() == ReplicaView.State.BEHIND) {
                 found.add(new Problem(Problem.REPLICA_BEHIND, replica.name(), who + " is catching up."));
             }
+            found.addAll(ailmentsOf(replica));
+        }
+        found.addAll(ofStandbys(nameOf(estate, report.cell()), report.replicas()));
+        if (ReplicaView.areOutOfDisk(report.replicas())) {
+            String cell = nameOf(estate, report.cell());
+            found.add(new Problem(
+                    Problem.CELL_OUT_OF_DISK,
+                    cell,
+                    "The cell " + cell + " takes no new queries: too few of its replicas have disk space left."));
+        }
+        return found;
+    }
+
+    private static List<Problem> ofStandbys(String cell, List<ReplicaView> replicas) {
+        List<Problem> found = new ArrayList<>();
+        for (ReplicaView replica : replicas) {
+            String name = replica.name();
+            String cure = " Start it on an empty folder, and it stands by.";
+            if (replica.ailments().contains(ReplicaView.REPLACED)) {
+                found.add(
+                        new Problem(Problem.STANDBY_LOST, name, "The replica " + name + " has been replaced." + cure));
+            } else if (replica.standby() && replica.state() == ReplicaView.State.SILENT) {
+                found.add(new Problem(
+                        Problem.STANDBY_LOST,
+                        name,
+                        "The replica " + name + " has no vote, and does not answer." + cure));
+            } else if (replica.ailments().contains(ReplicaView.NO_STANDBY)) {
+                found.add(new Problem(Problem.NO_STANDBY, name, "No standby can take the place of " + name + "."));
+            }
+        }
+        List<String> crowded = replicas.stream()
+                .filter(replica -> replica.ailments().contains(ReplicaView.CROWDED))
+                .map(ReplicaView::name)
+                .toList();
+        if (!crowded.isEmpty()) {
+            found.add(new Problem(
+                    Problem.SPREAD_LOST,
+                    cell,
+                    "Most voters of the cell " + cell + " now share a site or a region: " + String.join(", ", crowded)
+                            + "."));
+        }
+        return found;
+    }
+
+    private static List<Problem> ailmentsOf(ReplicaView replica) {
+        List<Problem> found = new ArrayList<>();
+        String name = replica.name();
+        if (replica.ailments().contains(ReplicaView.SLOW_DISK)) {
+            found.add(new Problem(
+                    Problem.REPLICA_SLOW,
+                    name,
+                    "The replica " + name + " should not lead: its disk is far slower than the others'."));
+        } else if (replica.ailments().contains(ReplicaView.SHORT_OF_CPU)) {
+            found.add(new Problem(
+                    Problem.REPLICA_SLOW,
+                    name,
+                    "The replica " + name + " should not lead: it waits far longer for a CPU than the others."));
+        }
+        if (replica.ailments().contains(ReplicaView.DISK_FULL)) {
+            found.add(new Problem(Problem.DISK_FULL, name, "The disk of " + name + " is nearly full. Enlarge it."));
         }
         return found;
     }

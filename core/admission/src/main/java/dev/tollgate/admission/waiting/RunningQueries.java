@@ -1,6 +1,11 @@
 package dev.tollgate.admission.waiting;
 
+<<<<<<< HEAD
 import dev.tollgate.admission.Message;
+||||||| constructed merge base
+=======
+import dev.tollgate.admission.Message.End;
+>>>>>>> 55539368
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -9,74 +14,83 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Run;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.model.Decision;
-import dev.tollgate.model.Ownership;
-import dev.tollgate.model.Query;
-import dev.tollgate.model.Resource;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+<<<<<<< HEAD
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+||||||| constructed merge base
+import java.util.stream.IntStream;
+=======
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ObjLongConsumer;
+import org.jspecify.annotations.Nullable;
+>>>>>>> 55539368
 
 /**
+<<<<<<< HEAD
  * What this cell runs or has booked, and when it is expected to end. It is all that the line knows of demand and of the future.
  * It takes other cells' queries to be like its own, unless they have told it of them.
+||||||| constructed merge base
+ * What this cell runs or has booked, and when it is expected to end. It is all that the line knows of demand and of the future.
+ * It does not know the queries of other cells, and takes them to be like its own.
+=======
+ * What this cell runs or has booked on each resource, and when that is expected to end. Queries that are planned to end
+ * together are summed, so no question about the future reads them one by one.
+>>>>>>> 55539368
  */
 final class RunningQueries {
-    /**
-     * How some room will fall free, if nothing more is admitted to it.
-     *
-     * @param at when the last of it does, or {@link Timeline#NEVER}
-     * @param cost the value that is turned away if it is held until then
-     */
-    record Forecast(long at, double cost) {}
-
-    /** A tenant's queries on one resource, by its name, since a move changes its index. */
-    private record Use(String tenant, String resource) {}
+    private record Running(String tenant, double value, double work, Claims claims, long plannedEnd) {}
 
     private static final class Work {
         double coreS;
+        long amount;
         int queries;
     }
 
-    private static final class Running {
-        final String tenant;
-        final double value;
-        final double valuePerS;
-        final double work;
-        final Claims claims;
+    private static final class Slot {
         final long plannedEnd;
-        boolean ended;
+        long amount;
+        double value;
+        int queries;
 
-        Running(Run run, Claims claims, long plannedEnd) {
-            tenant = run.tenant();
-            value = run.value();
-            valuePerS = run.value() / run.expectedS();
-            work = workOf(run.cores(), run.expectedS());
-            this.claims = claims;
+        Slot(long plannedEnd) {
             this.plannedEnd = plannedEnd;
         }
     }
 
+<<<<<<< HEAD
     /** Its query is null if it is another cell's. */
     private record End(@Nullable Running query, long at, long amount, double value, double valuePerS) {
         End(Running query, long at, long amount) {
             this(query, at, amount, query.value, query.valuePerS);
         }
     }
+||||||| constructed merge base
+    private record End(Running query, long at, long amount) {}
+=======
+    private static final class Use {
+        final Map<String, Work> byTenant = new HashMap<>();
+        final NavigableMap<Long, Slot> byEnd = new TreeMap<>();
+    }
+>>>>>>> 55539368
 
-    private static final Comparator<End> EARLIEST = Comparator.comparingLong(End::at);
+    /** It bounds the pause in which they are all counted. */
+    private static final int MOST_UNCOUNTED = 10_000;
 
     private final ResourceStates states;
     private final Timeline time;
-    private final Map<String, Running> byId = new HashMap<>();
-    private final Map<Use, Work> works = new HashMap<>();
-    private final Map<Integer, List<End>> endsByResource = new HashMap<>();
-    private long gatheredAt = Timeline.LONG_AGO;
+    /** A busy cell's short queries mostly end before anybody asks about the future, so they are summed only on demand. */
+    private final Map<String, Running> uncounted = new LinkedHashMap<>();
+
+    private final Map<String, Running> counted = new HashMap<>();
+    /** By the resource's name, since a move changes its index. */
+    private final Map<String, Use> uses = new HashMap<>();
 
     RunningQueries(ResourceStates states, Timeline time) {
         this.states = states;
@@ -87,60 +101,85 @@ final class RunningQueries {
     void inherit(HeldLease lease) {
         Run run = lease.run();
         if (run != null) {
-            add(lease.id(), run, lease.claims());
+            long end = endIn(run.expectedS() - (states.ledger().clockMs() - run.fromMs()) / 1e3);
+            double work = Rank.workOf(run.cores(), run.expectedS());
+            add(lease.id(), new Running(run.tenant(), run.value(), work, lease.claims(), end));
         }
     }
 
     void add(Attempt attempt, Claims claims) {
-        Query query = attempt.query;
-        add(
-                query.id(),
-                new Run(
-                        query.tenant(),
-                        attempt.value,
-                        query.cores(),
-                        attempt.expectedS,
-                        states.ledger().clockMs()),
-                claims);
+        double work = Rank.workOf(attempt.cores, attempt.expectedS);
+        long end = endIn(attempt.expectedS);
+        add(attempt.query.id(), new Running(attempt.query.tenant(), attempt.value, work, claims, end));
     }
 
-    private void add(String id, Run run, Claims claims) {
-        long ranFor = (states.ledger().clockMs() - run.fromMs()) * Timeline.MILLISECOND;
-        Running query = new Running(run, claims, endIfStartedNow(run.expectedS()) - ranFor);
-        count(query, 1);
-        byId.put(id, query);
-        forgetOldEnds();
-        for (int claim = 0; claim < claims.size() && !endsByResource.isEmpty(); claim++) {
-            List<End> ends = endsByResource.get(claims.resources()[claim]);
-            if (ends != null) {
-                End end = new End(query, query.plannedEnd, claims.amounts()[claim]);
-                int place = Collections.binarySearch(ends, end, EARLIEST);
-                ends.add(place < 0 ? -place - 1 : place, end);
-            }
+    private void add(String id, Running query) {
+        uncounted.put(id, query);
+        countAllBut(MOST_UNCOUNTED);
+    }
+
+    private void countAllBut(int newest) {
+        while (uncounted.size() > newest) {
+            Map.Entry<String, Running> oldest = uncounted.entrySet().iterator().next();
+            counted.put(oldest.getKey(), oldest.getValue());
+            count(oldest.getValue(), 1);
+            uncounted.remove(oldest.getKey());
         }
     }
 
+<<<<<<< HEAD
     /** Returns its tenant, or null if it did not run. */
     @Nullable
     String remove(String id) {
         Running query = byId.remove(id);
         if (query == null) {
             return null;
+||||||| constructed merge base
+    void remove(String id) {
+        Running query = byId.remove(id);
+        if (query != null) {
+            query.ended = true;
+            count(query, -1);
+=======
+    /** Returns its tenant, if it was running. */
+    @Nullable
+    String remove(String id) {
+        Running query = uncounted.remove(id);
+        if (query != null) {
+            return query.tenant;
         }
+        query = counted.remove(id);
+        if (query == null) {
+            return null;
+>>>>>>> 55539368
+        }
+<<<<<<< HEAD
         query.ended = true;
         count(query, -1);
         return query.tenant;
+||||||| constructed merge base
+=======
+        count(query, -1);
+        return query.tenant;
+>>>>>>> 55539368
     }
 
     private void count(Running query, int sign) {
-        for (int resource : query.claims.resources()) {
-            Use use =
-                    new Use(query.tenant, states.estate().charter().resources().get(resource));
-            Work work = works.computeIfAbsent(use, absent -> new Work());
+        for (int claim = 0; claim < query.claims.size(); claim++) {
+            Use use = countedUseOf(query.claims.resources()[claim]);
+            Work work = use.byTenant.computeIfAbsent(query.tenant, absent -> new Work());
             work.coreS += sign * query.work;
+            work.amount += sign * query.claims.amounts()[claim];
             work.queries += sign;
             if (work.queries == 0) {
-                works.remove(use);
+                use.byTenant.remove(query.tenant);
+            }
+            Slot slot = use.byEnd.computeIfAbsent(query.plannedEnd, Slot::new);
+            slot.amount += sign * query.claims.amounts()[claim];
+            slot.value += sign * query.value;
+            slot.queries += sign;
+            if (slot.queries == 0) {
+                use.byEnd.remove(query.plannedEnd);
             }
         }
     }
@@ -150,17 +189,21 @@ final class RunningQueries {
         double running = 0;
         if (attempt.lastSetback != null) {
             for (Decision.Blocker blocker : attempt.lastSetback.blockedBy()) {
-                Work work = works.get(new Use(attempt.query.tenant(), blocker.resource()));
+                countAllBut(0);
+                Use use = uses.get(blocker.resource());
+                Work work = use == null ? null : use.byTenant.get(attempt.query.tenant());
                 running = work == null ? running : Math.max(running, work.coreS);
             }
         }
-        return workOf(attempt.query.cores(), attempt.expectedS) + running;
+        return Rank.workOf(attempt.cores, attempt.expectedS) + running;
     }
 
-    private long endIfStartedNow(double expectedS) {
-        return time.now() + (long) (Math.min(expectedS, 1e9) * Timeline.SECOND);
+    long heldBy(String tenant, int resource) {
+        Work work = useOf(resource).byTenant.get(tenant);
+        return work == null ? 0 : work.amount;
     }
 
+<<<<<<< HEAD
     /**
      * Each query that must end costs one like it. Other cells cannot borrow held room,
      * so they lose all that they would have run there, which is taken to be at least what this one runs. With none of this
@@ -189,11 +232,58 @@ final class RunningQueries {
                 double theirs = others * Math.max(value, valuePerS * wait / Timeline.SECOND);
                 double weight = state.resource().kind() == Resource.Kind.LINK ? WaitingRules.LINK_COST : 1;
                 return new Forecast(time.now() + wait, weight * (value + theirs));
-            }
+||||||| constructed merge base
+    /**
+     * Each query that must end costs one like it. Other cells cannot borrow held room,
+     * so they lose all that they would have run there, which is taken to be at least what this one runs. With none of this
+     * cell's queries on the resource, those there are taken to be like the one that asks.
+     */
+    Forecast forecast(ResourceState state, long lacking, Attempt asker) {
+        if (lacking <= 0) {
+            return new Forecast(time.now(), 0);
         }
-        return new Forecast(Timeline.NEVER, value);
+        List<End> ends = endsOn(state);
+        if (ends.isEmpty()) {
+            return new Forecast(endIfStartedNow(asker.expectedS), asker.value);
+        }
+        double known = ends.stream().mapToLong(End::amount).sum();
+        double scale = Math.max(1, (state.used() - state.held()) / known);
+        double freed = 0;
+        double value = 0;
+        double valuePerS = 0;
+        for (End end : ends) {
+            freed += scale * end.amount;
+            value += end.query.value;
+            valuePerS += end.query.valuePerS;
+            if (freed + 1 >= lacking) {
+                long wait = Math.max(0, end.at - time.now());
+                double others = Math.max(scale - 1, states.estate().cellCount() > 1 ? 1 : 0);
+                double theirs = others * Math.max(value, valuePerS * wait / Timeline.SECOND);
+                double weight = state.resource().kind() == Resource.Kind.LINK ? WaitingRules.LINK_COST : 1;
+                return new Forecast(time.now() + wait, weight * (value + theirs));
+=======
+    void forEachHolder(int resource, ObjLongConsumer<String> each) {
+        useOf(resource).byTenant.forEach((tenant, work) -> each.accept(tenant, work.amount));
     }
 
+    /** In no order. Those that come after enough has ended may be left out. */
+    List<End> ends(ResourceState state, long enough) {
+        List<End> ends = new ArrayList<>();
+        for (Collection<Slot> slots : endingAfter(state, time.now())) {
+            long freed = 0;
+            for (Slot slot : slots) {
+                ends.add(new End(endOf(slot), slot.amount, slot.value));
+                freed += slot.amount;
+                if (freed >= enough) {
+                    break;
+                }
+>>>>>>> 55539368
+            }
+        }
+        return ends;
+    }
+
+<<<<<<< HEAD
     private List<End> withTheBorrowers(List<End> own, ResourceState state) {
         if (!knowsTheBorrowers(state)) {
             return own;
@@ -231,77 +321,85 @@ final class RunningQueries {
     long nextRelease(ResourceState state, long by) {
         List<End> ends = endsOn(state);
         return ends.isEmpty() || ends.get(0).at > by ? 0 : ends.get(0).amount;
-    }
-
-    /** How much of the resource this cell's queries will have freed by then. */
-    long releasedBy(ResourceState state, long at) {
-        return endsOn(state).stream()
-                .takeWhile(end -> end.at <= at)
-                .mapToLong(End::amount)
-                .sum();
-    }
-
-    /** All that is in use or held now, and is not known to be in use then. Money does not come back. */
-    Claims allReleasedBy(long at) {
-        long[] amounts = new long[states.count()];
-        Arrays.setAll(amounts, resource -> states.get(resource).resource().isBudget() ? 0 : states.used(resource));
-        for (Running query : byId.values()) {
-            if (endOf(query) > at) {
-                for (int claim = 0; claim < query.claims.size(); claim++) {
-                    int resource = query.claims.resources()[claim];
-                    amounts[resource] -= query.claims.amounts()[claim];
-                    // Room that was booked before a move is in use under the new index too.
-                    int open = states.estate().successor(resource);
-                    amounts[open] -= open == resource ? 0 : query.claims.amounts()[claim];
-                }
-            }
+||||||| constructed merge base
+    /** How much of the resource the next query to end will free. */
+    long nextRelease(ResourceState state) {
+        List<End> ends = endsOn(state);
+        return ends.isEmpty() ? 0 : ends.get(0).amount;
+=======
+    /** Whether the next query to end frees that much of the resource by itself, and does so in time. */
+    boolean nextEndFrees(ResourceState state, long amount, long by) {
+        Slot next = null;
+        for (Collection<Slot> slots : endingAfter(state, time.now())) {
+            Slot first = slots.isEmpty() ? null : slots.iterator().next();
+            next = first != null && (next == null || endOf(first) < endOf(next)) ? first : next;
         }
-        return new Claims(IntStream.range(0, amounts.length).toArray(), amounts).map((resource, amount) -> amount);
+        return next != null && endOf(next) <= by && next.amount / next.queries >= amount;
+>>>>>>> 55539368
     }
 
+    long releasedBy(ResourceState state, long at) {
+        return at < time.now()
+                ? 0
+                : sum(useOf(state.index)
+                        .byEnd
+                        .subMap(2 * time.now() - at, true, at, true)
+                        .values());
+    }
+
+    long stillUsedAt(ResourceState state, long at) {
+        List<Collection<Slot>> later = endingAfter(state, Math.max(at, time.now()));
+        return sum(later.get(0)) + sum(later.get(1));
+    }
+
+<<<<<<< HEAD
     /** The earliest first. */
     private List<End> endsOn(ResourceState state) {
         forgetOldEnds();
         List<End> ends = endsByResource.computeIfAbsent(state.index, this::gatherEnds);
         ends.removeIf(end -> end.query != null && end.query.ended);
         return ends;
-    }
-
-    /** Gathering reads every running query, and keeping ends up to date slows each booking. So they are kept for a tick. */
-    private void forgetOldEnds() {
-        if (time.now() - gatheredAt > WaitingRules.TICK) {
-            endsByResource.clear();
-            gatheredAt = time.now();
-        }
-    }
-
-    /** Queries from before a move hold the resource under an earlier index. */
-    private List<End> gatherEnds(int resource) {
-        int[] earlier = states.estate().moves().stream()
-                .mapToInt(Ownership.Move::from)
-                .filter(closed -> states.estate().successor(closed) == resource)
-                .toArray();
-        List<End> ends = new ArrayList<>();
-        for (Running query : byId.values()) {
-            long amount = query.claims.amountOf(resource);
-            for (int closed : earlier) {
-                amount += query.claims.amountOf(closed);
-            }
-            if (amount > 0) {
-                ends.add(new End(query, endOf(query), amount));
-            }
-        }
-        ends.sort(EARLIEST);
+||||||| constructed merge base
+    /** The earliest first. */
+    private List<End> endsOn(ResourceState state) {
+        forgetOldEnds();
+        List<End> ends = endsByResource.computeIfAbsent(state.index, this::gatherEnds);
+        ends.removeIf(end -> end.query.ended);
         return ends;
+=======
+    /** Those that are on time, and those that are overdue, each with the earliest end first. */
+    private List<Collection<Slot>> endingAfter(ResourceState state, long at) {
+        NavigableMap<Long, Slot> byEnd = useOf(state.index).byEnd;
+        return List.of(
+                byEnd.tailMap(at, false).values(),
+                byEnd.headMap(2 * time.now() - at, true).descendingMap().values());
+>>>>>>> 55539368
     }
 
     /** A query that is overdue is expected to overrun by as much again. */
-    private long endOf(Running query) {
-        return time.now() + Math.abs(query.plannedEnd - time.now());
+    private long endOf(Slot slot) {
+        return time.now() + Math.abs(slot.plannedEnd - time.now());
     }
 
-    /** Never 0, so that a query of no cores still has an offer. */
-    private static double workOf(double cores, double expectedS) {
-        return (cores + 1e-3) * expectedS;
+    private long endIn(double seconds) {
+        long end = time.now() + (long) (Math.min(seconds, 1e9) * Timeline.SECOND);
+        return end + Math.floorMod(-end, WaitingRules.GRAIN);
+    }
+
+    private Use useOf(int resource) {
+        countAllBut(0);
+        return countedUseOf(resource);
+    }
+
+    private Use countedUseOf(int resource) {
+        return uses.computeIfAbsent(states.estate().charter().resources().get(resource), name -> new Use());
+    }
+
+    private static long sum(Collection<Slot> slots) {
+        long sum = 0;
+        for (Slot slot : slots) {
+            sum += slot.amount;
+        }
+        return sum;
     }
 }

@@ -20,6 +20,15 @@ final class WaitingRules {
     /** Naps end on these ticks, so that those who wake together are planned in their order. Overruns are noticed as often. */
     static final long TICK = Timeline.SECOND;
 
+    /** Expected ends are rounded up to this, so that a resource has few of them however many queries run. */
+    static final long GRAIN = Timeline.SECOND / 4;
+
+    /** An end that is told to another cell may be late by one part in this many of the time until it. */
+    static final int STEP_PARTS = 4;
+
+    /** Missed turns count in steps of this many to a round. Each step ranks all tenants again, so a turn costs this many. */
+    static final int STEPS_PER_ROUND = 8;
+
     /** Prices forget in about this time, so a plan that is older says little. */
     static final long LONGEST_NAP = 20 * Timeline.SECOND;
 
@@ -31,12 +40,19 @@ final class WaitingRules {
     /** What a plan is taken to cost at least, which makes that 100 plans a second. */
     static final long LEAST_PLANNING_TIME = Timeline.MILLISECOND / 2;
 
+<<<<<<< HEAD
     /** A query stands in the lines of its blockers, and of other full sites up to this many in all. */
+||||||| constructed merge base
+    /** A query stands in the lines of its blockers, and of other copies up to this many in all. */
+=======
+    /** A query stands in the lines of its blockers, and of other sites that it names, up to this many in all. */
+>>>>>>> 55539368
     static final int MOST_LINES = 32;
 
     /** A release is offered until this many plans have failed. */
     static final int VAIN_PLANS_PER_RELEASE = 4;
 
+<<<<<<< HEAD
     /** Offers in vain get the same share of the leader's time as naps. */
     static final long REST_PER_VAIN_PLAN = NAP_PER_PLANNING_TIME * LEAST_PLANNING_TIME;
 
@@ -45,6 +61,16 @@ final class WaitingRules {
 
     /** An offer also ends once this many queries have been passed over without a plan, which costs about as much. */
     static final int SKIPS_PER_RELEASE = 256;
+||||||| constructed merge base
+    /** Or until this many queries have been passed over without a plan, which costs about as much. */
+    static final int SKIPS_PER_RELEASE = 256;
+=======
+    /** Passing over this many queries costs about as much as a plan. */
+    static final int SKIPS_PER_PLAN = 64;
+
+    /** A line may fail this many plans in a row. It then earns one release's worth with each tick, and with each admission. */
+    static final int MOST_CREDIT = 32;
+>>>>>>> 55539368
 
     private WaitingRules() {}
 }

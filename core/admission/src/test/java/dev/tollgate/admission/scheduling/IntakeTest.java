@@ -1,3 +1,4 @@
+<<<<<<< HEAD
 package dev.tollgate.admission.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
@@ -64,3 +65,74 @@ class IntakeTest {
         assertThat(intake.overloadedTenants()).containsExactly("flood");
     }
 }
+||||||| constructed merge base
+=======
+package dev.tollgate.admission.scheduling;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class IntakeTest {
+    private final Timeline time = new Timeline(0);
+    private final Intake intake = new Intake(time);
+
+    private void add(String tenant, int count) {
+        Query query = Query.of("q", 10, List.of(Input.of(List.of("ams"), 1, 1))).withTenant(tenant);
+        for (int added = 0; added < count; added++) {
+            intake.add(new Attempt(query, 1, 0, time.stamp(), false));
+        }
+    }
+
+    @Test
+    void aStallShedsAFloodButNoLightTenantWhetherAloneOrBesideIt() {
+        add("light", 100);
+        time.moveTo(5 * Timeline.SECOND);
+        assertThat(intake.overloadedTenants()).isEmpty();
+
+        add("flood", 101);
+        time.moveTo(10 * Timeline.SECOND);
+        for (int more = 0; more < 1000; more++) {
+            assertThat(intake.overloadedTenants()).containsExactly("flood");
+            add("flood", 1);
+        }
+    }
+
+    @Test
+    void aFloodUnderManyNamesIsShed() {
+        for (int name = 0; name < 60; name++) {
+            add("flood" + name, 10);
+        }
+        add("light", 2);
+        time.moveTo(Timeline.SECOND);
+
+        assertThat(intake.overloadedTenants()).hasSize(60).doesNotContain("light");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 246, 246", "50, 492, 0", "300, 246, 246"})
+    void deepQueuesGoByArrivalOnlyInAShortBacklogAndAShallowOneNeverWaitsForThem(
+            long waitedMs, long first, long second) {
+        add("first", 2000);
+        add("second", 2000);
+        add("shallow", 8);
+        time.moveTo(waitedMs * Timeline.MILLISECOND);
+
+        Map<String, Long> turn = intake.takeTurn().stream()
+                .collect(Collectors.groupingBy(attempt -> attempt.query.tenant(), Collectors.counting()));
+
+        assertThat(turn.get("shallow")).isEqualTo(8);
+        assertThat(turn.get("first")).isEqualTo(first);
+        assertThat(turn.getOrDefault("second", 0L)).isEqualTo(second);
+    }
+}
+>>>>>>> 55539368

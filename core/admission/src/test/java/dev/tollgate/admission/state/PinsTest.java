@@ -49,6 +49,6 @@ class PinsTest {
     }
 
     private static HeldLease lease(int site, long lengthMs, long deadlineMs) {
-        return new HeldLease("q", Claims.of(site, 1), lengthMs, deadlineMs, 0, false, null, null, null, null);
+        return new HeldLease("q", Claims.of(site, 1), lengthMs, deadlineMs, 0, false, null, null, null, null, null);
     }
 }

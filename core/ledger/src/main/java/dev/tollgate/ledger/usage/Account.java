@@ -6,9 +6,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The totals behind one row, since the history began. A report is the difference of two. Its public fields are stored. */
 public final class Account {
-    /** Which row it is. */
+    /** Which row it is. The fields are {@link UsageRow}'s. */
     public record Key(
-            Grouping by, @Nullable String tenant, @Nullable String place) {}
+            Breakdown by,
+            @Nullable String tenant,
+            @Nullable String place,
+            @Nullable String label) {
+        static Key of(Grouping by, @Nullable String tenant, @Nullable String place) {
+            return new Key(new Breakdown(by, null), tenant, place, null);
+        }
+    }
 
     /** A figure that only some queries give. */
     public record Given(long count, double sum) {
@@ -37,6 +44,13 @@ public final class Account {
 
     public long heldMillicores;
     public long heldSinceMs;
+
+    /** In the account for a label's further values: how many values have one of their own. */
+    public int valuesOpened;
+
+    boolean hasDecisions() {
+        return admitted > 0 || !reasons.isEmpty();
+    }
 
     void admit() {
         admitted++;
@@ -86,7 +100,9 @@ public final class Account {
                 reportedCoreHours.since(earlier.reportedCoreHours),
                 reportedGb.since(earlier.reportedGb),
                 refusals,
-                measuredGb.since(earlier.measuredGb));
+                measuredGb.since(earlier.measuredGb),
+                key.label(),
+                null);
         return row.isBlank() ? null : row;
     }
 

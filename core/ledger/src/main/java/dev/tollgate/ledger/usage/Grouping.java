@@ -1,25 +1,20 @@
 package dev.tollgate.ledger.usage;
 
-import dev.tollgate.model.InvalidInputException;
-import java.util.List;
 import java.util.Locale;
 
-/** What one row of a usage report stands for. The rows of each grouping add up to the whole bill. */
+/** What one row of a usage report stands for. But for the labels', the rows of each grouping add up to the whole bill. */
 public enum Grouping {
     TENANT,
     SITE,
     LINK,
     TENANT_SITE,
-    TENANT_LINK;
+    TENANT_LINK,
+    /** A tenant's queries that have one value of a label. */
+    LABEL,
+    LABEL_SITE;
 
-    /** By its {@link #toString}. */
-    public static Grouping named(String name) {
-        for (Grouping grouping : values()) {
-            if (grouping.toString().equals(name)) {
-                return grouping;
-            }
-        }
-        throw new InvalidInputException("by", "is '" + name + "'. Give any of " + List.of(values()) + ".");
+    public boolean isByLabel() {
+        return this == LABEL || this == LABEL_SITE;
     }
 
     @Override

@@ -20,12 +20,15 @@ public final class Usage {
     private final Map<Account.Key, UsageRow> rows = new HashMap<>();
 
     public void add(UsageRow row) {
-        rows.merge(new Account.Key(Grouping.named(row.by()), row.tenant(), row.place()), row, UsageRow::plus);
+        rows.merge(
+                new Account.Key(Breakdown.named(row.by()), row.tenant(), row.place(), row.label()),
+                row,
+                UsageRow::plus);
     }
 
     public List<UsageRow> rows(Grouping by) {
         return rows.entrySet().stream()
-                .filter(entry -> entry.getKey().by() == by)
+                .filter(entry -> entry.getKey().by().grouping() == by)
                 .map(Map.Entry::getValue)
                 .sorted(UsageRow.LARGEST_BILL_FIRST)
                 .toList();

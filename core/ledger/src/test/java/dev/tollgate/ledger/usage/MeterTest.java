@@ -1,6 +1,5 @@
 package dev.tollgate.ledger.usage;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
@@ -54,14 +53,73 @@ class MeterTest {
         assertThat(usage.rows(Grouping.TENANT))
                 .containsExactly(
                         new UsageRow(
-                                "tenant", "blue", null, 1, 1, 4, 16, 12, null, null, Map.of("congested", 1L), null),
-                        new UsageRow("tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of(), 7.5));
+                                "tenant",
+                                "blue",
+                                null,
+                                1,
+                                1,
+                                4,
+                                16,
+                                12,
+                                null,
+                                null,
+                                Map.of("congested", 1L),
+                                null,
+                                null,
+                                null),
+                        new UsageRow("tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of(), 7.5, null, null));
         assertThat(usage.rows(Grouping.LINK))
                 .containsExactly(
-                        new UsageRow("link", null, "a>b", 2, 1, 0, 16, 10, null, null, Map.of("congested", 1L), 7.5),
-                        new UsageRow("link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of(), null));
+                        new UsageRow(
+                                "link",
+                                null,
+                                "a>b",
+                                2,
+                                1,
+                                0,
+                                16,
+                                10,
+                                null,
+                                null,
+                                Map.of("congested", 1L),
+                                7.5,
+                                null,
+                                null),
+                        new UsageRow("link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of(), null, null, null));
         assertThat(usage.rows(Grouping.SITE))
-                .contains(new UsageRow("site", null, "c", 2, 0, 12, 0, 0, null, null, Map.of(), null));
+                .contains(new UsageRow("site", null, "c", 2, 0, 12, 0, 0, null, null, Map.of(), null, null, null));
+    }
+
+    @Test
+    void aLabelThatIsNewForEachQueryStopsOpeningAccountsAndLosesNoUsage() {
+        MemoryHistory decisions = new MemoryHistory();
+        Meter first = new Meter(Meter.Mark.START, (Event.Amend) HISTORY.get(0), key -> new Account(), decisions);
+        int queries = Accounts.MOST_VALUES + 500;
+        for (int i = 0; i < queries; i++) {
+            Event admit = admit("q" + i, "red", 1, 1);
+            decisions.append(admit);
+            first.add(admit);
+        }
+        Meter second = new Meter(
+                first.mark(),
+                (Event.Amend) HISTORY.get(0),
+                key -> first.accounts().getOrDefault(key, new Account()),
+                decisions);
+        second.add(admit("other", "blue", 2, 1));
+        for (int i = 0; i < queries; i++) {
+            second.add(new Event.Release(0, hour(2), "q" + i, Lease.State.COMPLETED, null));
+        }
+        Breakdown byJob = Breakdown.named("label:job");
+        assertThat(second.accounts().keySet())
+                .filteredOn(key -> key.by().equals(byJob) && "red".equals(key.tenant()))
+                .hasSize(Accounts.MOST_VALUES + 1)
+                .allSatisfy(key ->
+                        assertThat(second.accounts().get(key).heldMillicores).isZero());
+        Account further = second.accounts().get(new Account.Key(byJob, "red", null, null));
+        assertThat(further.admitted).isEqualTo(500);
+        assertThat(further.coreHours).isEqualTo(2000);
+        assertThat(second.accounts().get(new Account.Key(byJob, "blue", null, "other")).admitted)
+                .isOne();
     }
 
     @Test
@@ -101,8 +159,9 @@ class MeterTest {
         meter.add(new Event.Admit(3, hour(2), "q2", query("q2", "red"), first.decision(), 4.5, null, null));
         Usage usage = new Usage();
         meter.accounts()
-                .forEach((key, account) ->
-                        usage.add(requireNonNull(account.since(new Account(), key, 0, hour(3).toEpochMilli()))));
+                .forEach((key, account) -> Optional.ofNullable(
+                                account.since(new Account(), key, 0, hour(3).toEpochMilli()))
+                        .ifPresent(usage::add));
         assertThat(usage.rows(Grouping.TENANT))
                 .extracting(UsageRow::usd, UsageRow::gb)
                 .containsExactly(tuple(7.5, 20.0));
@@ -249,7 +308,9 @@ class MeterTest {
     }
 
     private static Query query(String id, String tenant) {
-        return Query.of(id, 60, List.of(Input.of(List.of("a"), 8, 4))).withTenant(tenant);
+        return Query.of(id, 60, List.of(Input.of(List.of("a"), 8, 4)))
+                .withTenant(tenant)
+                .withLabels(Map.of("job", id));
     }
 
     private static Topology topology(double firstUsdPerGb) {

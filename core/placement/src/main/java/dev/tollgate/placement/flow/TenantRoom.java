@@ -25,22 +25,27 @@ final class TenantRoom {
         this.tally = tally;
     }
 
-    boolean holds(List<Flow.Part> parts, AvailableCapacity room) {
+    boolean holds(FlowDemand demand, List<Flow.Part> parts, AvailableCapacity room) {
         tally.of(parts);
-        return tally.microUsd() <= room.microUsdLeft() && tally.kbps() <= room.kbpsLeft();
+        return tally.microUsd() <= room.microUsdLeft() && tally.kbps() <= kbpsLeft(demand, room);
+    }
+
+    /** A quota counts the query at full speed, and the flow is at its floor. */
+    private static double kbpsLeft(FlowDemand demand, AvailableCapacity room) {
+        return demand.speed * room.kbpsLeft();
     }
 
     /** The flow stays as it is if no other keeps to the limits, so that the caller sees which one it exceeds. */
     Kept keep(FlowDemand demand, Flow cheapest, AvailableCapacity room, Costs costs) {
-        if (holds(cheapest.parts(), room)) {
+        if (holds(demand, cheapest.parts(), room)) {
             return new Kept(demand, cheapest);
         }
         FlowDemand capped = room.microUsdLeft() == Long.MAX_VALUE ? demand : demand.cappedAt(room.microUsdLeft() / 1e6);
         Flow flow = tally.microUsd() <= room.microUsdLeft() ? cheapest : fitting(capped, room, costs);
-        if (flow != null && tally.of(flow.parts()).kbps() > room.kbpsLeft()) {
+        if (flow != null && tally.of(flow.parts()).kbps() > kbpsLeft(demand, room)) {
             flow = tolled(capped, room, costs, (1 + tally.cost(costs)) / tally.kbps());
         }
-        return flow != null && holds(flow.parts(), room) ? new Kept(capped, flow) : new Kept(demand, cheapest);
+        return flow != null && holds(demand, flow.parts(), room) ? new Kept(capped, flow) : new Kept(demand, cheapest);
     }
 
     /** The highest toll goes first, since it shows whether any will do. */
@@ -49,7 +54,7 @@ final class TenantRoom {
         for (int step = TOLLS - 2; step >= -1; step--) {
             Flow flow =
                     fitting(demand, room, new Toll(network, costs, costPerKbps * StrictMath.pow(TOLL_GROWTH, step)));
-            if (flow == null || !holds(flow.parts(), room)) {
+            if (flow == null || !holds(demand, flow.parts(), room)) {
                 break;
             }
             found = new Flow(flow.parts(), flow.sites(), tally.cost(costs), true);

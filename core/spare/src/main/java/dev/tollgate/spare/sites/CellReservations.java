@@ -21,8 +21,10 @@ public record CellReservations(
      *
      * @param cells how many the cluster has
      * @param usedByOthers as gossip tells, which stands in for the reports that do not reach the agent
+     * @param idleGuarantees millicores by tenant
      */
-    public record Owner(int cells, Map<String, Long> capacity, Map<String, Long> usedByOthers) {}
+    public record Owner(
+            int cells, Map<String, Long> capacity, Map<String, Long> usedByOthers, Map<String, Long> idleGuarantees) {}
 
     boolean follows(CellReservations other) {
         return epoch != other.epoch ? epoch > other.epoch : stamp > other.stamp;

@@ -56,6 +56,13 @@ final class SiteReservations {
                 : owner.report.asOwner().capacity();
     }
 
+    Map<String, Long> idleGuarantees() {
+        Heard owner = owner();
+        return owner == null || owner.report.asOwner() == null
+                ? Map.of()
+                : owner.report.asOwner().idleGuarantees();
+    }
+
     /** {@code hearsEveryProbe} is false while a probe could reach another agent without this one learning of it. */
     long reserved(String resource, boolean hearsEveryProbe) {
         Heard owner = owner();

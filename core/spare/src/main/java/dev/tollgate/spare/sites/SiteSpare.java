@@ -5,6 +5,7 @@ import static dev.tollgate.spare.sites.SpareTimes.OFFER_LIFE;
 import static dev.tollgate.spare.sites.SpareTimes.ROUND;
 import static java.util.Comparator.comparingDouble;
 
+import dev.tollgate.model.TenantTree;
 import dev.tollgate.spare.Spare;
 import dev.tollgate.spare.sites.SpareMessage.Claim;
 import dev.tollgate.spare.sites.SpareMessage.Claims;
@@ -28,6 +29,7 @@ public final class SiteSpare {
     private final SiteReservations reservations = new SiteReservations();
     private final SiteShares shares;
     private OptionalLong healthyMillicores = OptionalLong.empty();
+    private TenantTree tenants = TenantTree.EMPTY;
     private boolean inTouch;
     private long nextHeartbeatAt = LONG_AGO;
 
@@ -41,6 +43,11 @@ public final class SiteSpare {
     /** The names of the site's other agents. */
     public void useSiblings(List<String> names) {
         duty.useSiblings(names);
+    }
+
+    /** Their weights count from the next tick. */
+    public void useTenants(TenantTree latest) {
+        tenants = latest;
     }
 
     /** From a probe that came to this agent itself. */
@@ -126,6 +133,8 @@ public final class SiteSpare {
 
     private void setRoom(String resource, Spare<String> spare) {
         long capacity = reservations.capacities().getOrDefault(resource, 0L);
+        spare.setTenants(tenants);
+        spare.setIdleGuarantees(resource.equals(site) ? reservations.idleGuarantees() : Map.of());
         spare.setRoom(
                 resource.equals(site) ? Math.min(capacity, healthyMillicores.orElse(0)) : capacity,
                 reservations.reserved(resource, inTouch));

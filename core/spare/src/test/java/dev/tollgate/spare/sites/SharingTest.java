@@ -62,8 +62,8 @@ class SharingTest {
     @Test
     void sitesBreakATieAlikeThoughTheClaimsCameInOppositeOrders() {
         Placement.Reserved both = new Placement.Reserved(Map.of("a", CORES, "b", CORES), Map.of());
-        Claimant one = new Claimant("one", 1, 0, both);
-        Claimant other = new Claimant("other", 1, 0, both);
+        Claimant one = new Claimant("one", "t", 1, 0, both);
+        Claimant other = new Claimant("other", "t", 1, 0, both);
         assertThat(one.claimAt("a", 0).rank())
                 .isNotEqualTo(other.claimAt("a", 0).rank());
         assertThat(one.claimAt("a", 0).rank()).isEqualTo(one.claimAt("b", 0).rank());
@@ -191,7 +191,7 @@ class SharingTest {
         List<Speed> seen = new ArrayList<>();
         SpeedDesk other = world.desks.get("y");
         for (String id : List.of("held", "unasked")) {
-            other.keep(id, 1, 0.1, new Placement.Reserved(ALL_OF_A, Map.of()), world.now + 30 * SECOND, world.now);
+            other.keep(id, "t", 1, 0.1, new Placement.Reserved(ALL_OF_A, Map.of()), world.now + 30 * SECOND, world.now);
             other.watch(id, world.now, seen::add);
         }
         world.run(2 * SECOND, () -> assertThat(world.speed("held")).isEqualTo(0.5));
@@ -203,7 +203,7 @@ class SharingTest {
     @Test
     void nothingIsClaimedPastTheLeaseWhichIsReadAgainInTime() {
         SpeedDesk desk = world.desks.get("x");
-        desk.keep("q", 1, 0, new Placement.Reserved(ALL_OF_A, Map.of()), world.now + 3 * SECOND, world.now);
+        desk.keep("q", "t", 1, 0, new Placement.Reserved(ALL_OF_A, Map.of()), world.now + 3 * SECOND, world.now);
         List<Speed> answers = new ArrayList<>();
         Runnable call = () -> desk.claim("q", world.now, answers::add);
         world.run(2 * SECOND + SpareTimes.TICK, call);

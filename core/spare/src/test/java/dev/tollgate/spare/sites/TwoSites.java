@@ -34,6 +34,8 @@ final class TwoSites {
     final Map<String, SiteSpare> agents = new TreeMap<>();
     final Map<String, SpeedDesk> desks = new TreeMap<>();
     final Map<String, Map<String, Long>> reservedBy = Map.of("owner", new HashMap<>(), "borrower", new HashMap<>());
+    final Map<String, Long> idleGuarantees = new HashMap<>();
+    String tenant = "t";
     final Set<String> leaderless = new HashSet<>();
     final Set<String> paused = new HashSet<>();
     final List<String> leasesRead = new ArrayList<>();
@@ -78,9 +80,17 @@ final class TwoSites {
 
     /** The holder calls at once, and then twice a second. */
     void hold(String id, String node, double rank, double floor, Placement.Reserved needs) {
-        desks.get(node).keep(id, rank, floor, needs, now + 3600 * SECOND, now);
+        desks.get(node).keep(id, tenant, rank, floor, needs, now + 3600 * SECOND, now);
         holders.put(id, new Holder(desks.get(node), floor));
         call(id);
+    }
+
+    /** Likewise, for preemptible work that cannot slow. */
+    void holdRigid(String id, String node, double rank, double value, Map<String, Long> millicores) {
+        desks.get(node)
+                .keep(id, tenant, rank, 0, new Placement.Reserved(millicores, Map.of()), now + 3600 * SECOND, now);
+        desks.get(node).makeRigid(id, value);
+        hold(id, node, rank, 0, millicores);
     }
 
     void stopCalling(String id) {
@@ -150,7 +160,10 @@ final class TwoSites {
             return answers ? first : site + (first.endsWith("1") ? 2 : 1);
         });
         CellReservations.Owner owner = new CellReservations.Owner(
-                CELLS.size(), Map.of(site, CORES, "a>b", 100L), Map.copyOf(reservedBy.get("borrower")));
+                CELLS.size(),
+                Map.of(site, CORES, "a>b", 100L),
+                Map.copyOf(reservedBy.get("borrower")),
+                Map.copyOf(idleGuarantees));
         CellReservations report = new CellReservations(
                 CELLS.indexOf(cell), 1, now, Map.copyOf(reservedBy.get(cell)), cell.equals("owner") ? owner : null);
         if (!leaderless.contains(cell)) {

@@ -40,6 +40,8 @@ public final class ClientConnections {
         }
         begin(connection);
         request.response().bodyEndHandler(ended -> end(connection));
+        // Without it, Java's HttpURLConnection drops an idle connection after 5 s.
+        request.response().putHeader("Keep-Alive", "timeout=" + Neighbours.KEEP_ALIVE_S);
         handler.handle(request);
     }
 

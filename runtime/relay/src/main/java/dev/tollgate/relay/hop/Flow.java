@@ -1,7 +1,9 @@
 package dev.tollgate.relay.hop;
 
+import dev.tollgate.model.Weight;
 import dev.tollgate.relay.link.SpareScheduler;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -70,10 +72,12 @@ final class Flow {
     }
 
     /** Its reads share one place in the link's order, so more of them take no more spare. */
-    synchronized SpareScheduler.Claim claimOn(OutgoingLink link, double rank) {
+    synchronized SpareScheduler.Claim claimOn(
+            OutgoingLink link, String tenant, double rank, @Nullable List<Weight> weights) {
         if (claim == null) {
-            claim = link.claim(rank);
+            claim = link.claim(tenant, rank);
         }
+        link.setWeights(claim, weights);
         return claim;
     }
 

@@ -1,12 +1,19 @@
 package dev.tollgate.relay.hop;
 
+import dev.tollgate.model.Weight;
 import dev.tollgate.relay.link.Ask;
 import dev.tollgate.relay.link.Headroom;
 import dev.tollgate.relay.link.LinkRates;
 import dev.tollgate.relay.link.SpareScheduler;
 import io.vertx.core.Context;
+<<<<<<< HEAD
 import java.util.HashMap;
 import java.util.Map;
+||||||| constructed merge base
+=======
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+>>>>>>> 55539368
 
 /** Runs one link's {@link SpareScheduler} on the clock, for the reads of every event loop. */
 final class OutgoingLink implements Window.Pace {
@@ -41,6 +48,7 @@ final class OutgoingLink implements Window.Pace {
         this.timers = timers;
     }
 
+<<<<<<< HEAD
     synchronized void open(Flow flow) {
         if (openReads.merge(flow, 1, Integer::sum) == 1) {
             countKeptBack();
@@ -55,6 +63,17 @@ final class OutgoingLink implements Window.Pace {
 
     synchronized SpareScheduler.Claim claim(double rank) {
         return scheduler.claim(rank);
+||||||| constructed merge base
+    synchronized SpareScheduler.Claim claim(double rank) {
+        return scheduler.claim(rank);
+=======
+    synchronized SpareScheduler.Claim claim(String tenant, double rank) {
+        return scheduler.claim(tenant, rank);
+    }
+
+    synchronized void setWeights(SpareScheduler.Claim claim, @Nullable List<Weight> weights) {
+        scheduler.setWeights(claim, weights);
+>>>>>>> 55539368
     }
 
     synchronized int grantBytes() {
@@ -80,8 +99,15 @@ final class OutgoingLink implements Window.Pace {
         }
     }
 
-    synchronized void hear(LinkReport report) {
+    void hear(LinkReport report) {
+        // The window calls this link under its own lock, so it is told outside this one.
+        window.setStatedRoundTrip(statedRoundTripS());
+        adjustSpare(report);
+    }
+
+    private synchronized void adjustSpare(LinkReport report) {
         if (report.roundTripS() != null && bytesPerS() > 0) {
+            headroom.setStatedRoundTrip(statedRoundTripS());
             headroom.hear(report.roundTripS(), bytesPerS(), Passage.nowS());
         } else {
             headroom.hear(Passage.nowS());
@@ -98,6 +124,10 @@ final class OutgoingLink implements Window.Pace {
     @Override
     public double bytesPerS() {
         return rates.bytesPerS(name);
+    }
+
+    private double statedRoundTripS() {
+        return rates.roundTripS(name);
     }
 
     @Override

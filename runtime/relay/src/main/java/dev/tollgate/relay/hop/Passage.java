@@ -44,7 +44,9 @@ final class Passage {
         boolean hasReceipts = Receipts.arePromised(request);
         flowShare = hasReceipts ? flow.window.new Share() : null;
         linkShare = hasReceipts && link != null ? link.window.new Share() : null;
-        claim = hasReceipts && link != null && route.rank() != null ? flow.claimOn(link, route.rank()) : null;
+        claim = hasReceipts && link != null && route.rank() != null
+                ? flow.claimOn(link, route.owner().tenant(), route.rank(), route.weights())
+                : null;
         if (hasReceipts) {
             Receipts.listen(request, this::hearArrived, this::hearTaken);
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.formats.Binary;
 import dev.tollgate.model.Resource;
+import dev.tollgate.model.Weight;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param flow reads of one flow share its rate on each link
  * @param tenant whose share of each node's reads it counts against
  * @param rank lower ones have a link's spare bandwidth first. Null gets none: from a worker, or by way of a relay that knows no spare.
+ * @param weights its tenant's, since only the last stop has a token with which to read the topology. Null if none are set.
  * @param tally null from a worker, or by way of a relay of the last release
  * @param at the stop that is asked now
  */
@@ -22,6 +24,7 @@ public record ReadRoute(
         String flow,
         @Nullable String tenant,
         @Nullable Double rank,
+        @Nullable List<Weight> weights,
         @Nullable Tally tally,
         List<Stop> stops,
         int at) {
@@ -55,15 +58,19 @@ public record ReadRoute(
 
     /** As its last stop sees it. */
     public static ReadRoute of(String flow, @Nullable String tenant, List<Stop> stops) {
-        return new ReadRoute(flow, tenant, null, null, stops, stops.size() - 1);
+        return new ReadRoute(flow, tenant, null, null, null, stops, stops.size() - 1);
     }
 
     public ReadRoute ranked(double other) {
-        return new ReadRoute(flow, tenant, other, tally, stops, at);
+        return new ReadRoute(flow, tenant, other, weights, tally, stops, at);
+    }
+
+    public ReadRoute weighted(@Nullable List<Weight> other) {
+        return new ReadRoute(flow, tenant, rank, other, tally, stops, at);
     }
 
     public ReadRoute tallied(Tally other) {
-        return new ReadRoute(flow, tenant, rank, other, stops, at);
+        return new ReadRoute(flow, tenant, rank, weights, other, stops, at);
     }
 
     /** For a request that is made again, so that the bytes which were lost may be sent again. */
@@ -110,7 +117,7 @@ public record ReadRoute(
     }
 
     ReadRoute upstream() {
-        return new ReadRoute(flow, tenant, rank, tally, stops, at - 1);
+        return new ReadRoute(flow, tenant, rank, weights, tally, stops, at - 1);
     }
 
     String encode() {

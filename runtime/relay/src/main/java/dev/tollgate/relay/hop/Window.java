@@ -1,5 +1,6 @@
 package dev.tollgate.relay.hop;
 
+import dev.tollgate.relay.link.RecentLeast;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.Queue;
@@ -51,12 +52,27 @@ final class Window {
 
     private final Pace pacer;
     private final Set<Share> waiting = new LinkedHashSet<>();
+<<<<<<< HEAD
     private Mark sent = new Mark(0, 0);
     private Mark confirmed = sent;
+||||||| constructed merge base
+    private long sentBytes;
+    private long confirmedBytes;
+=======
+    private final RecentLeast recent = new RecentLeast();
+    private double statedRoundTripS;
+    private long sentBytes;
+    private long confirmedBytes;
+>>>>>>> 55539368
     private double quickestReceiptS = Double.POSITIVE_INFINITY;
 
     Window(Pace pacer) {
         this.pacer = pacer;
+    }
+
+    /** The topology's. */
+    synchronized void setStatedRoundTrip(double roundTripS) {
+        statedRoundTripS = roundTripS;
     }
 
     /** One read's part. */
@@ -155,7 +171,14 @@ final class Window {
 
     private void confirm(Write write, double nowS) {
         quickestReceiptS = Math.min(quickestReceiptS, nowS - write.atS);
+<<<<<<< HEAD
         if (write.end.bytes > confirmed.bytes) {
+||||||| constructed merge base
+        if (write.end > confirmedBytes) {
+=======
+        recent.hear(nowS - write.atS, nowS);
+        if (write.end > confirmedBytes) {
+>>>>>>> 55539368
             // If they were held up, they have only just crossed, and no second burst may follow them.
             pacer.countFrom(nowS - roundTripS(), sent.bytes - confirmed.bytes);
             confirmed = write.end;
@@ -173,6 +196,6 @@ final class Window {
 
     /** The least that has been seen, since the others include waits in the buffers. */
     synchronized double roundTripS() {
-        return quickestReceiptS <= LONGEST_ROUND_TRIP_S ? quickestReceiptS : 0;
+        return quickestReceiptS <= LONGEST_ROUND_TRIP_S ? Math.max(quickestReceiptS, recent.upTo(statedRoundTripS)) : 0;
     }
 }

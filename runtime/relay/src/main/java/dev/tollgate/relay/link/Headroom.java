@@ -41,6 +41,8 @@ public final class Headroom {
     private static final double FIRST_ROUND_TRIP_S = 1;
 
     private final double mostShare;
+    private final RecentLeast recent = new RecentLeast();
+    private double statedRoundTripS;
     private double share;
     private double heardAtS = Double.NEGATIVE_INFINITY;
     private double periodStartS = Double.NEGATIVE_INFINITY;
@@ -54,6 +56,11 @@ public final class Headroom {
     public Headroom(double spareUpTo) {
         mostShare = Math.min(MOST_SHARE, spareUpTo);
         share = mostShare;
+    }
+
+    /** The topology's. */
+    public void setStatedRoundTrip(double roundTripS) {
+        statedRoundTripS = roundTripS;
     }
 
     /** The far end is there. */
@@ -76,9 +83,10 @@ public final class Headroom {
             leastNowS = Double.POSITIVE_INFINITY;
         }
         leastNowS = Math.min(leastNowS, roundTripS);
+        recent.hear(roundTripS, nowS);
+        double emptyS = Math.max(Math.min(leastNowS, leastBeforeS), recent.upTo(statedRoundTripS));
         // On a slow link, a report may wait long behind a single grant.
-        double queueS =
-                roundTripS - Math.min(leastNowS, leastBeforeS) - SpareScheduler.LEAST_GRANT_BYTES / linkBytesPerS;
+        double queueS = roundTripS - emptyS - SpareScheduler.LEAST_GRANT_BYTES / linkBytesPerS;
         double standingS = Math.min(queueS, lastQueueS);
         if (standingS > SHALLOW_QUEUE_S && standingS <= TOLERATED_QUEUE_S && Math.max(queueS, lastQueueS) > RESENT_S) {
             shallowUntilS = nowS + SHALLOW_FOR_S;

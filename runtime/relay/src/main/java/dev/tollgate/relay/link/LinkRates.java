@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest figures of each link that a relay has heard of, from the cluster or from other relays. Any thread may use it. */
 public final class LinkRates {
+<<<<<<< HEAD
     /**
      * One direction's rate in one version of the topology. A fenced cell may have made higher versions than its successor
      * ever heard of, so the successor's word comes first.
@@ -37,6 +38,13 @@ public final class LinkRates {
             return Amendment.authorOf(version);
         }
     }
+||||||| constructed merge base
+    /** One direction's rate in one version of the topology. */
+    public record Rate(long version, double bytesPerS) {}
+=======
+    /** One direction's rate and round trip in one version of the topology. */
+    public record Rate(long version, double bytesPerS, double roundTripS) {}
+>>>>>>> 55539368
 
     private final Map<String, Rate> byLink = new ConcurrentHashMap<>();
     private final Map<String, Reserved> reservedByLink = new ConcurrentHashMap<>();
@@ -76,6 +84,12 @@ public final class LinkRates {
     public double bytesPerS(String link) {
         Rate rate = byLink.get(link);
         return rate == null ? 0 : rate.bytesPerS;
+    }
+
+    /** As the topology states it. It is 0 until one is known. */
+    public double roundTripS(String link) {
+        Rate rate = byLink.get(link);
+        return rate == null ? 0 : rate.roundTripS;
     }
 
     /** Those of them that are known. */

@@ -1,14 +1,27 @@
 package dev.tollgate.relay.link;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.model.TenantTree;
+import dev.tollgate.model.Weight;
+import dev.tollgate.spare.FairPart;
+import dev.tollgate.spare.WeightedTurns;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Shares out by rank what the floors leave of one link. Floors do not ask it, so it cannot hold one up: it is only told
- * what they send. Only a read that has bytes in hand and room to send them asks, so what a query does not use goes to the next.
+ * Shares out what the floors leave of one link: by rank, but for the tenants' {@link FairPart}, or else by their weights. Floors do not ask it, so it
+ * cannot hold one up: it is only told what they send.
+ *
+ * <p>Only a read that has bytes in hand and room to send them asks, so what a query does not use goes to the next.
  */
 public final class SpareScheduler {
     /** An idle link may send this much at once. It also makes up for late timers. */
@@ -36,24 +49,39 @@ public final class SpareScheduler {
 
     /** One query's place in the order, which all its reads share. */
     public static final class Claim {
+        private final String tenant;
         private final double rank;
         private final long arrival;
         private final Set<Ask> asks = new LinkedHashSet<>(2);
         private double servedAtS = Double.NEGATIVE_INFINITY;
+        private @Nullable List<Weight> weights;
+        private WeightedTurns.Seat seat;
 
-        private Claim(double rank, long arrival) {
+        private Claim(String tenant, double rank, long arrival, WeightedTurns.Seat seat) {
+            this.seat = seat;
+            this.tenant = tenant;
             this.rank = rank;
             this.arrival = arrival;
         }
     }
 
+    private static final Comparator<Claim> BY_RANK =
+            Comparator.<Claim>comparingDouble(claim -> claim.rank).thenComparingLong(claim -> claim.arrival);
+
     /** Those that ask, or have just been served. */
-    private final Set<Claim> active = new TreeSet<>(
-            Comparator.<Claim>comparingDouble(claim -> claim.rank).thenComparingLong(claim -> claim.arrival));
+    private final Set<Claim> active = new TreeSet<>(BY_RANK);
 
     private double bytesPerS;
     private double paidUntilS = Double.NEGATIVE_INFINITY;
     private long arrivals;
+    /** What the tenants have yet to be granted in turns. */
+    private double fairBytes;
+
+    private String lastInTurn = "";
+
+    private final WeightedTurns turns = new WeightedTurns();
+    /** How many of the active claims have weights. */
+    private int weighted;
 
     /** Spare bytes go only while all bytes together stay under this rate. */
     public void setRate(double bytesPerS) {
@@ -61,8 +89,36 @@ public final class SpareScheduler {
     }
 
     /** Lower ranks have spare first, and of equal ranks the first to come. A claim that is no longer used needs no end. */
-    public Claim claim(double rank) {
-        return new Claim(rank, arrivals++);
+    public Claim claim(String tenant, double rank) {
+        return new Claim(tenant, rank, arrivals++, turns.seat(TenantTree.EMPTY.weightsOf(tenant)));
+    }
+
+    /** They may change while the query runs. Null means that no tenant has any. */
+    public void setWeights(Claim claim, @Nullable List<Weight> weights) {
+        if (Objects.equals(weights, claim.weights)) {
+            return;
+        }
+        boolean wasActive = active.remove(claim);
+        if (wasActive) {
+            deactivated(claim);
+        }
+        claim.weights = weights;
+        claim.seat = turns.seat(weights != null ? weights : TenantTree.EMPTY.weightsOf(claim.tenant));
+        if (wasActive) {
+            activate(claim);
+        }
+    }
+
+    private void activate(Claim claim) {
+        if (active.add(claim)) {
+            claim.seat.ask();
+            weighted += claim.weights == null ? 0 : 1;
+        }
+    }
+
+    private void deactivated(Claim claim) {
+        claim.seat.stopAsking();
+        weighted -= claim.weights == null ? 0 : 1;
     }
 
     /** How many bytes a read should have in hand when it asks. */
@@ -73,13 +129,13 @@ public final class SpareScheduler {
     /** The reads of one claim take turns. */
     public void ask(Claim claim, Ask ask) {
         claim.asks.add(ask);
-        active.add(claim);
+        activate(claim);
     }
 
     public void withdraw(Claim claim, Ask ask, double nowS) {
         claim.asks.remove(ask);
-        if (isIdle(claim, nowS)) {
-            active.remove(claim);
+        if (isIdle(claim, nowS) && active.remove(claim)) {
+            deactivated(claim);
         }
     }
 
@@ -97,6 +153,48 @@ public final class SpareScheduler {
 
     /** Grants what may leave now. Returns when more may, or infinity if that takes a new request or a new rate. */
     public double serve(double nowS) {
+        return weighted > 0 ? serveByWeight(nowS) : serveByRank(nowS);
+    }
+
+    private double serveByWeight(double nowS) {
+        while (bytesPerS > 0) {
+            Claim next = nextByWeight(nowS);
+            if (next == null) {
+                break;
+            }
+            long ahead = active.stream()
+                    .filter(other -> goesBefore(other, next))
+                    .limit(MOST_HEAD_STARTS)
+                    .count();
+            double dueS = paidUntilS + ahead * HEAD_START_S;
+            if (dueS > nowS) {
+                return dueS;
+            }
+            next.seat.takeTurn(grantFirst(next, nowS));
+        }
+        return Double.POSITIVE_INFINITY;
+    }
+
+    private @Nullable Claim nextByWeight(double nowS) {
+        Claim next = null;
+        for (Iterator<Claim> claims = active.iterator(); claims.hasNext(); ) {
+            Claim claim = claims.next();
+            if (isIdle(claim, nowS)) {
+                claims.remove();
+                deactivated(claim);
+            } else if (!claim.asks.isEmpty() && (next == null || goesBefore(claim, next))) {
+                next = claim;
+            }
+        }
+        return next;
+    }
+
+    private static boolean goesBefore(Claim one, Claim other) {
+        int order = one.seat.compareTurn(other.seat);
+        return (order != 0 ? order : BY_RANK.compare(one, other)) < 0;
+    }
+
+    private double serveByRank(double nowS) {
         int place = 0;
         for (Iterator<Claim> claims = active.iterator(); claims.hasNext() && bytesPerS > 0; ) {
             Claim claim = claims.next();
@@ -105,10 +203,13 @@ public final class SpareScheduler {
                 if (dueS > nowS) {
                     return dueS;
                 }
-                grantFirst(claim, nowS);
+                boolean inTurn = fairBytes > 0;
+                int bytes = grantFirst(inTurn ? nextInTurn() : claim, nowS);
+                fairBytes += FairPart.OF_SPARE * bytes - (inTurn ? bytes : 0);
             }
             if (isIdle(claim, nowS)) {
                 claims.remove();
+                deactivated(claim);
             } else {
                 place++;
             }
@@ -116,14 +217,26 @@ public final class SpareScheduler {
         return Double.POSITIVE_INFINITY;
     }
 
-    private void grantFirst(Claim claim, double nowS) {
+    /** The best claim of the next tenant that asks. */
+    private Claim nextInTurn() {
+        NavigableMap<String, Claim> best = new TreeMap<>();
+        active.stream().filter(claim -> !claim.asks.isEmpty()).forEach(claim -> best.putIfAbsent(claim.tenant, claim));
+        Claim next = requireNonNullElse(best.higherEntry(lastInTurn), best.firstEntry())
+                .getValue();
+        lastInTurn = next.tenant;
+        return next;
+    }
+
+    private int grantFirst(Claim claim, double nowS) {
         Ask ask = claim.asks.iterator().next();
         claim.asks.remove(ask);
         int bytes = Math.min(ask.bytes(), grantBytes());
-        if (ask.tryGrant(bytes)) {
-            claim.servedAtS = nowS;
-            paidUntilS = paidWith(bytes, nowS);
+        if (!ask.tryGrant(bytes)) {
+            return 0;
         }
+        claim.servedAtS = nowS;
+        paidUntilS = paidWith(bytes, nowS);
+        return bytes;
     }
 
     /** A token bucket that is counted in time, so its rate may change. Bytes go first, and are paid for afterwards. */

@@ -1,6 +1,7 @@
 package dev.tollgate.relay.hop;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.testing.KnownBug;
 import java.util.Comparator;
@@ -58,6 +59,7 @@ class WindowTest {
         }
     }
 
+<<<<<<< HEAD
     /** Another read's receipts vouch for the link, though what the stalled ones wrote still waits to cross it. */
     @Test
     @KnownBug("KN43")
@@ -77,6 +79,22 @@ class WindowTest {
         assertThat(leftBytes).isLessThanOrEqualTo(200_000 + 65_536);
     }
 
+||||||| constructed merge base
+=======
+    @ParameterizedTest
+    @CsvSource({"0.16, 0.16", "0.9, 0.2"})
+    void aWindowFollowsALongerPathUpToTheTopologysRoundTrip(double receiptS, double believedS) {
+        Window window = new Window(new Pacer(1e7));
+        window.setStatedRoundTrip(0.2);
+        Window.Share share = window.new Share();
+        share.send(1, 0);
+        share.hear(1, 0.001);
+        share.send(1, 11);
+        share.hear(2, 11 + receiptS);
+        assertThat(window.roundTripS()).isCloseTo(believedS, within(1e-9));
+    }
+
+>>>>>>> 55539368
     private static double burstBytes(double bytesPerS) {
         return Math.max(65_536, 0.1 * bytesPerS);
     }

@@ -63,6 +63,17 @@ class HeadroomTest {
         assertThat(headroom.share(620)).isEqualTo(Headroom.MOST_SHARE);
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.2, 0.93", "0.3, 0.0186"})
+    void aLongerPathIsLearntWithinSecondsUpToTheTopologysRoundTrip(double roundTripS, double share) {
+        headroom.setStatedRoundTrip(0.2);
+        headroom.hear(0.02, RATE, 0);
+        for (int report = 1; report <= 150; report++) {
+            headroom.hear(roundTripS, RATE, report * PERIOD_S);
+        }
+        assertThat(headroom.share(15)).isCloseTo(share, within(0.001));
+    }
+
     /** The link is a queue that both fill. It drains at the link's rate, and each report comes a round trip late. */
     @ParameterizedTest
     @CsvSource({"0.2, 0.02", "0.5, 0.02", "0.8, 0.02", "0.5, 0.25"})

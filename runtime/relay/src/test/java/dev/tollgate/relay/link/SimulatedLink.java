@@ -1,8 +1,11 @@
 package dev.tollgate.relay.link;
 
+import dev.tollgate.model.Weight;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.DoubleSupplier;
 
@@ -14,7 +17,12 @@ final class SimulatedLink {
     private static final double TIMER_S = 0.001;
 
     /** A query that sends its floor, and takes at most {@code readerBytesPerS} of spare, from {@code fromS} until {@code untilS}. */
-    record Query(double floorBytesPerS, double rank, double readerBytesPerS, double fromS, double untilS) {}
+    record Query(
+            double floorBytesPerS, double rank, double readerBytesPerS, double fromS, double untilS, String tenant) {
+        Query(double floorBytesPerS, double rank, double readerBytesPerS, double fromS, double untilS) {
+            this(floorBytesPerS, rank, readerBytesPerS, fromS, untilS, "default");
+        }
+    }
 
     record Sent(double atS, Query query, int bytes) {}
 
@@ -24,7 +32,8 @@ final class SimulatedLink {
 
         Read(Query query) {
             this.query = query;
-            claim = scheduler.claim(query.rank);
+            claim = scheduler.claim(query.tenant, query.rank);
+            scheduler.setWeights(claim, weights.get(query.tenant));
         }
 
         @Override
@@ -43,6 +52,7 @@ final class SimulatedLink {
     private record Event(double atS, Runnable action) {}
 
     final SpareScheduler scheduler = new SpareScheduler();
+    final Map<String, List<Weight>> weights = new HashMap<>();
     final List<Sent> sent = new ArrayList<>();
 
     private final PriorityQueue<Event> events = new PriorityQueue<>(Comparator.comparingDouble(Event::atS));

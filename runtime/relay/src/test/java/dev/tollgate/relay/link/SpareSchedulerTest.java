@@ -3,6 +3,7 @@ package dev.tollgate.relay.link;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tollgate.model.Weight;
 import dev.tollgate.relay.link.SimulatedLink.Query;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpareSchedulerTest {
     private static final double RATE = 10e6;
@@ -50,6 +52,40 @@ class SpareSchedulerTest {
                     .as("query " + query)
                     .isCloseTo(Double.parseDouble(percents[query]), within(1.0));
         }
+    }
+
+    @Test
+    void aTenantOfWorseRankStillHasItsFairPart() {
+        SimulatedLink link = new SimulatedLink(RATE, () -> 0);
+        Query loud = new Query(0, 1e-6, 10 * RATE, 0, FOR_EVER, "loud");
+        Query quiet = new Query(0, 1, 10 * RATE, 0, FOR_EVER, "quiet");
+        Query quieter = new Query(0, 2, 10 * RATE, 0, FOR_EVER, "quiet");
+        List.of(loud, quiet, quieter).forEach(link::add);
+        link.runUntil(RUN_S);
+
+        assertThat(link.bytes(loud, 1, 2) / RATE).isCloseTo(0.875, within(0.02));
+        assertThat(link.bytes(quiet, 1, 2) / RATE).isCloseTo(0.125, within(0.02));
+        assertThat(link.bytes(quieter, 1, 2) / RATE).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(doubles = {1e6, 3e7, 6e8})
+    void weightsShareALinkAtEachLevelWhateverTheRanks(double rate) {
+        SimulatedLink link = new SimulatedLink(rate, () -> 0.002);
+        Weight finance = new Weight("finance", true, 3);
+        link.weights.put("tax", List.of(finance, new Weight("tax", false, 2)));
+        link.weights.put("audit", List.of(finance, new Weight("audit", false, 1)));
+        link.weights.put("loud", List.of(new Weight("loud", false, 1)));
+        Query loud = new Query(0, 1e-6, FOR_EVER, 0, FOR_EVER, "loud");
+        Query tax = new Query(0, 2, FOR_EVER, 1, 3, "tax");
+        Query audit = new Query(0, 1, FOR_EVER, 1, FOR_EVER, "audit");
+        List.of(loud, tax, audit).forEach(link::add);
+        link.runUntil(5);
+
+        assertThat(link.bytes(loud, 0, 1) / rate).isGreaterThan(0.8);
+        assertThat(link.bytes(tax, 1, 3) / 2 / rate).isCloseTo(0.5, within(0.02));
+        assertThat(link.bytes(audit, 1, 3) / 2 / rate).isCloseTo(0.25, within(0.02));
+        assertThat(link.bytes(audit, 3, 5) / 2 / rate).isCloseTo(0.75, within(0.02));
     }
 
     @Test
@@ -113,7 +149,7 @@ class SpareSchedulerTest {
         List<String> granted = new ArrayList<>();
         SpareScheduler scheduler = new SpareScheduler();
         scheduler.setRate(RATE);
-        SpareScheduler.Claim claim = scheduler.claim(1);
+        SpareScheduler.Claim claim = scheduler.claim("default", 1);
         List<Ask> asks = Stream.of("first", "left", "last")
                 .map(read -> askOf(read, granted))
                 .toList();

@@ -216,7 +216,9 @@ public final class Activity implements History {
         List<ActivityView.Incident> known;
         long nowMs;
         long recordedSinceMs;
+        boolean inFull;
         synchronized (this) {
+            inFull = tenant != null || listedTenants.size() <= ActivityView.MOST_TENANTS_IN_FULL;
             known = incidents.since(from);
             nowMs = lastBatchMs;
             recordedSinceMs = sinceMs;
@@ -227,7 +229,8 @@ public final class Activity implements History {
         for (TenantDay live : days(name -> tenant == null || name.equals(tenant))) {
             TenantDay day = copy(live);
             day.accrue(nowMs);
-            uses.add(day.view(from.toEpochMilli() / SLOT_MS, nowMs, admitted, refused));
+            ActivityView.TenantUse use = day.view(from.toEpochMilli() / SLOT_MS, nowMs, admitted, refused);
+            uses.add(inFull ? use : use.withoutSlots());
         }
         return new ActivityView(
                 from, SLOT_MS / 1000, Instant.ofEpochMilli(recordedSinceMs), admitted, refused, uses, known, List.of());

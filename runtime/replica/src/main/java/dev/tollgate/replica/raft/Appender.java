@@ -18,6 +18,8 @@ final class Appender extends GrpcLogAppender {
     /** Once the follower has copied a checkpoint, it needs the log from there on. */
     private static final Duration CATCH_UP_TIME = Duration.ofSeconds(60);
 
+    private static final long GIVE_UP_MS = 8000;
+
     private final LedgerMachine machine;
 
     Appender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
@@ -37,6 +39,11 @@ final class Appender extends GrpcLogAppender {
     @Override
     public synchronized @Nullable AppendEntriesRequestProto newAppendEntriesRequest(long callId, boolean heartbeat)
             throws RaftLogIOException {
+        if (getLeaderState().isFollowerBootstrapping(getFollower()) && isLongSilent()) {
+            // Ratis gives up adding a silent replica only when it next looks, and a busy leader looks only on this
+            // call.
+            getLeaderState().onFollowerSuccessAppendEntries(getFollower());
+        }
         // A follower that does not answer is not told to copy a checkpoint, and Ratis would then read purged entries.
         long start = getRaftLog().getStartIndex();
         boolean purged = getFollower().getNextIndex()
@@ -92,6 +99,12 @@ final class Appender extends GrpcLogAppender {
     @Override
     public boolean hasAppendEntries() {
         return super.hasAppendEntries() && counts() && (answering() || !shouldInstallSnapshot(true));
+    }
+
+    /** Ratis starts a new follower's silence at its longest timeout. */
+    private boolean isLongSilent() {
+        return getFollower().getLastRpcResponseTime().elapsedTimeMs()
+                > getServer().properties().maxRpcTimeoutMs() + GIVE_UP_MS;
     }
 
     private boolean answering() {

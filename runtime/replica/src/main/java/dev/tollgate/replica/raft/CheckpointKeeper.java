@@ -181,11 +181,18 @@ final class CheckpointKeeper implements AutoCloseable {
     private void run() {
         try {
             while (!closed) {
+<<<<<<< HEAD
                 Long overruledAt = machine.overruledAt();
                 Thread.sleep(
                         isBehind()
                                 ? catchUp()
                                 : overruledAt != null ? rejoin(overruledAt) : damaged ? repair() : scrub());
+||||||| constructed merge base
+                Thread.sleep(isBehind() ? catchUp() : damaged ? repair() : scrub());
+=======
+                machine.setRepairing(damaged);
+                Thread.sleep(isBehind() ? catchUp() : damaged ? repair() : scrub());
+>>>>>>> 55539368
             }
         } catch (InterruptedException | IOException | RuntimeException fault) {
             if (!closed) {
@@ -245,6 +252,7 @@ final class CheckpointKeeper implements AutoCloseable {
     }
 
     private long scrub() throws IOException {
+        machine.saveIfSmaller();
         if (System.nanoTime() - nextScrubNanos < 0 || machine.owesCheckpoint()) {
             return IDLE_MS;
         }

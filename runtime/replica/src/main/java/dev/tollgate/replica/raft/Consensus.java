@@ -5,13 +5,16 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.replica.activity.Activity;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.replica.store.LogStanding;
 import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Seal;
+import dev.tollgate.replica.store.Terms;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Errors;
 import dev.tollgate.transport.NodeConfig;
@@ -61,6 +64,9 @@ public final class Consensus implements AutoCloseable {
 
         /** False while another cell changes its leader, which is a bad moment for this one to do so by choice. */
         boolean estateIsCalm();
+
+        /** By what this replica has applied. */
+        boolean has(Capability capability);
 
         /** The replica cannot go on, and must be closed. */
         void failed(Throwable cause);
@@ -155,8 +161,9 @@ public final class Consensus implements AutoCloseable {
 
     /** Only the last reply matters: if a piece fails, so do all after it. */
     private CompletableFuture<RaftClientReply> submitPieces(Batch batch) {
-        List<CompletableFuture<RaftClientReply>> replies =
-                Proposal.of(batch).stream().map(this::submit).toList();
+        List<CompletableFuture<RaftClientReply>> replies = Proposal.of(engine.machine.encode(batch)).stream()
+                .map(this::submit)
+                .toList();
         return replies.get(replies.size() - 1);
     }
 
@@ -207,16 +214,28 @@ public final class Consensus implements AutoCloseable {
 
     public @Nullable String leader() {
         RaftPeerId leader = engine.log.division().getInfo().getLeaderId();
-        return leader == null ? null : leader.toString();
+        return leader == null || engine.participant.isIdle() ? null : leader.toString();
     }
 
     /** The cell's replicas as this one sees them, or none unless it leads. */
     public List<CapacityView.ReplicaView> replicas() {
-        return ReplicaStates.of(engine.log.division());
+        return ReplicaStates.of(engine.participant);
+    }
+
+    public Duty duty() {
+        return engine.participant.lineups.duty(engine.participant.members());
+    }
+
+    /** This replica's own, as in {@link CapacityView.ReplicaView}. */
+    public List<String> ailments() {
+        return engine.participant.fitness.vitals().ailments();
     }
 
     /** Why it neither votes nor answers, or is not safe to restart. Null once it has caught up and is sealed. */
     public @Nullable String obstacle() {
+        if (engine.participant.isIdle()) {
+            return engine.participant.obstacle();
+        }
         String copying = engine.keeper.obstacle();
         String obstacle = copying != null ? copying : engine.participant.obstacle();
         obstacle = obstacle != null ? obstacle : engine.participant.ledgerCheck.obstacle();
@@ -259,6 +278,23 @@ public final class Consensus implements AutoCloseable {
 
     public Activity activity() {
         return engine.machine.activity();
+    }
+
+    /** Null until the history is in segments. */
+    public @Nullable LogStanding standing() {
+        return engine.machine.standing();
+    }
+
+    /** Enough to find the cell's archive, also before the first checkpoint. Null if the generation is not known yet. */
+    public @Nullable LogStanding standingAtStart() {
+        LogStanding applied = standing();
+        long origin = engine.participant.founding.origin();
+        return applied != null || origin == Terms.NO_STAMP ? applied : engine.machine.standingOf(origin);
+    }
+
+    /** How many times the cell had accepted a loss of records by that term, or more. */
+    public static long overridesBefore(long term) {
+        return term / Witnesses.TERMS_PER_BLOCK;
     }
 
     public DiskHistory history() {

@@ -37,6 +37,9 @@ final class ElectionTimer {
     /** When a whole cell starts, the others give the preferred replica this long. */
     private static final long HEAD_START_MS = 2500;
 
+    /** A sick replica gives the others their turns first, and still stands if none of them can win. */
+    private static final long SICK_WAITS_MS = 6 * TURN_MS;
+
     /** A longer gap between two steps means that this process was held up. */
     private static final long STALL_MS = 600;
 
@@ -51,17 +54,19 @@ final class ElectionTimer {
     private final RestartRule rule;
     private final LeaderContact contact;
     private final StatusPoller poller;
+    private final Fitness fitness;
     private final AtomicInteger votesUnderWay = new AtomicInteger();
     private long steppedNanos = System.nanoTime();
     private long unableNanos = steppedNanos;
     private volatile long dueTerm;
     private volatile long allowedTerm;
 
-    ElectionTimer(LocalLog log, RestartRule rule, LeaderContact contact, StatusPoller poller) {
+    ElectionTimer(LocalLog log, RestartRule rule, LeaderContact contact, StatusPoller poller, Fitness fitness) {
         this.log = log;
         this.rule = rule;
         this.contact = contact;
         this.poller = poller;
+        this.fitness = fitness;
     }
 
     /** Ratis's own timer starts the elections that {@link LocalLog#standNow} cannot, and asks here first. */
@@ -237,6 +242,9 @@ final class ElectionTimer {
     /** Two candidates at once would split the vote, so each better-ranked one that might win goes first. */
     private long turnMs(Members members, Map<String, Poll> polls, LeaderContact.Sign sign) {
         long turnMs = contact.hasHadLeader() || members.self().equals(members.preferred()) ? 0 : HEAD_START_MS;
+        if (fitness.defers(members)) {
+            turnMs += SICK_WAITS_MS;
+        }
         for (String other : members.others()) {
             Poll poll = polls.get(other);
             if (members.outranks(other, members.self())

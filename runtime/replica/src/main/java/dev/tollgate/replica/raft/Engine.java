@@ -42,7 +42,13 @@ final class Engine implements Closeable {
     private static final long SEAL_RENEWAL_MS = 1000;
 
     /** Each has a thread, since a hung disk holds up some. */
+<<<<<<< HEAD
     private static final int CHORES = 8;
+||||||| constructed merge base
+    private static final int CHORES = 7;
+=======
+    private static final int CHORES = 9;
+>>>>>>> 55539368
 
     /** What stays the same from one opening to the next. */
     record Setting(
@@ -142,6 +148,8 @@ final class Engine implements Closeable {
         watcher.execute(() -> repeat(standIn::step));
         watcher.execute(() -> repeat(checkQuorum::step));
         watcher.execute(() -> repeat(() -> participant.watchFitness(isDamaged())));
+        watcher.execute(() -> repeat(participant.sensors::watchDelays));
+        watcher.execute(() -> repeat(participant.sensors::watchSpace));
         watcher.execute(() -> repeat(this::tendFiles));
         watcher.execute(() -> repeat(this::renewSeal));
     }

@@ -2,8 +2,14 @@ package dev.tollgate.replica.raft;
 
 import dev.tollgate.transport.Monotonic;
 import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +17,17 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
+<<<<<<< HEAD
  * Takes the lead from a replica that cannot commit, is far slower than the others, or has damaged files. Its heartbeats
  * would otherwise keep the others from electing a sound one. It touches no file, so a hung disk does not hold it up.
+||||||| constructed merge base
+ * Takes the lead from a replica that cannot commit, or whose files are damaged. Its heartbeats would otherwise keep the
+ * others from electing a sound one. It touches no file, so a hung disk does not hold it up.
+=======
+ * Takes the lead from a replica that cannot commit, whose files are damaged, or that fails its {@link Checkup}. Its
+ * heartbeats would otherwise keep the others from electing a sound one. It touches no stored file, so a hung disk does not
+ * hold it up.
+>>>>>>> 55539368
  */
 final class Fitness {
     private static final Logger LOG = LoggerFactory.getLogger(Fitness.class);
@@ -28,6 +43,14 @@ final class Fitness {
     private static final long TRANSFER_MS = 1500;
     private static final long SLOW_TRANSFER_MS = 3000;
     private static final long DISTRUST_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+    /** Each replica polls the others every five seconds, and at once when it gets worse. */
+    private static final long VITALS_LIFE_MS = 12_000;
+
+    /** Seldom enough that the poller does not slow down, which would delay an election. */
+    private static final long FOLLOWER_TELLS_EVERY_MS = 1500;
+
+    private record Heard(Vitals vitals, long atMs) {}
 
     /** Counts the looks for which an index has stood still short of its goal. */
     static final class Standstill {
@@ -45,17 +68,30 @@ final class Fitness {
     private final StatusPoller poller;
     private final Standstill disk = new Standstill();
     private final Standstill ledger = new Standstill();
+<<<<<<< HEAD
     private final Pace pace = new Pace();
     private long nextLookMs = Monotonic.millis();
     private long loggedByLastLook;
+||||||| constructed merge base
+=======
+    private final Sensors sensors;
+    private final Runnable writeEntry;
+    private final Checkup checkup = new Checkup(Monotonic.millis());
+    private final Map<String, Heard> heard = new ConcurrentHashMap<>();
+    private volatile Vitals vitals = checkup.vitals();
+    private Vitals told = vitals;
+    private long toldAtMs = Monotonic.millis();
+>>>>>>> 55539368
     private volatile @Nullable String stall;
     private volatile boolean damaged;
     private volatile long distrustedUntilNanos = System.nanoTime();
     private long transferredNanos = System.nanoTime() - ANSWER_NANOS;
 
-    Fitness(LocalLog log, StatusPoller poller) {
+    Fitness(LocalLog log, StatusPoller poller, Sensors sensors, Runnable writeEntry) {
         this.log = log;
         this.poller = poller;
+        this.sensors = sensors;
+        this.writeEntry = writeEntry;
     }
 
     /** Why it can commit nothing, or null. */
@@ -80,6 +116,32 @@ final class Fitness {
         distrustedUntilNanos = System.nanoTime() + DISTRUST_NANOS;
     }
 
+    Vitals vitals() {
+        return vitals;
+    }
+
+    /** Release 0.3.0 tells none. */
+    void heard(String other, @Nullable Vitals theirs) {
+        if (theirs == null) {
+            heard.remove(other);
+        } else {
+            heard.put(other, new Heard(theirs, Monotonic.millis()));
+        }
+    }
+
+    /** Empty if that replica has told none lately. */
+    Optional<Vitals> vitalsOf(String other) {
+        return Optional.ofNullable(heard.get(other))
+                .filter(last -> Monotonic.millis() - last.atMs < VITALS_LIFE_MS)
+                .map(Heard::vitals);
+    }
+
+    /** Whether another replica would make a better leader, and so should stand first. */
+    boolean defers(Members members) {
+        return !vitals.wantsLead()
+                && vitalsOfEach(members.others()).values().stream().anyMatch(Vitals::wantsLead);
+    }
+
     /** Returns the milliseconds until the next step. */
     long step(Members members, boolean filesAreDamaged) throws IOException {
         damaged = filesAreDamaged;
@@ -88,6 +150,7 @@ final class Fitness {
         stall = diskHangs
                 ? "its disk has synced nothing for " + DISK_LOOKS * LOOK_MS / 1000 + " s or more"
                 : ledgerHangs ? "it has applied nothing for " + LEDGER_LOOKS * LOOK_MS / 1000 + " s or more" : null;
+<<<<<<< HEAD
         long nowMs = Monotonic.millis();
         pace.look(nowMs - nextLookMs, log.syncedIndex() < loggedByLastLook, log.leads(), nowMs);
         loggedByLastLook = log.last().index();
@@ -97,11 +160,24 @@ final class Fitness {
             } else if (pace.leadsSlowly()) {
                 handToBrisker(members);
             }
+||||||| constructed merge base
+        if (!isFit() && log.leads() && System.nanoTime() - transferredNanos > ANSWER_NANOS) {
+            makeWay(members);
+=======
+        review(members);
+        if (log.leads() && System.nanoTime() - transferredNanos > ANSWER_NANOS) {
+            if (!isFit()) {
+                makeWay(members);
+            } else if (!vitals.ailments().isEmpty()) {
+                handOver(members);
+            }
+>>>>>>> 55539368
         }
         nextLookMs = Monotonic.millis() + LOOK_MS;
         return LOOK_MS;
     }
 
+<<<<<<< HEAD
     /** Only if a majority could commit without this replica. Where all are slow, another leader would do no better. */
     private void handToBrisker(Members members) throws IOException {
         List<String> brisk = fitOthers(
@@ -115,9 +191,64 @@ final class Fitness {
         }
     }
 
+||||||| constructed merge base
+=======
+    private void review(Members members) {
+        long nowMs = Monotonic.millis();
+        Checkup.Reading reading = sensors.read(nowMs);
+        Collection<Vitals> others = vitalsOfEach(members.others()).values();
+        checkup.review(reading, others, nowMs);
+        if (!checkup.vitals().ailments().equals(vitals.ailments())) {
+            LOG.warn(
+                    "This replica's ailments are now {}: {}. The others have {}. See docs/runbook.md.",
+                    checkup.vitals().ailments(),
+                    reading,
+                    others);
+        }
+        vitals = checkup.vitals();
+        boolean hasNews = Checkup.isWorthComparing(reading) || !vitals.wantsLead() || !told.wantsLead();
+        if (hasNews && (log.leads() || nowMs - toldAtMs >= FOLLOWER_TELLS_EVERY_MS)) {
+            told = vitals;
+            toldAtMs = nowMs;
+            members.others().forEach(poller::poll);
+        }
+        // Only a write shows whether a disk is still slow, and an idle cell makes none.
+        if (log.leads() && (checkup.isSuspect() || others.stream().anyMatch(Vitals::slow))) {
+            writeEntry.run();
+        }
+    }
+
+    private void handOver(Members members) throws IOException {
+        String successor = checkup.successor(vitalsOfEach(currentVoters(members)), log::isMajority)
+                .orElse(null);
+        if (successor != null) {
+            transferredNanos = System.nanoTime();
+            checkup.handedOver();
+            log.transferLeadership(successor, TRANSFER_MS);
+            LOG.warn("Handing the lead to {}, because of {}.", successor, vitals.ailments());
+        }
+    }
+
+    private Map<String, Vitals> vitalsOfEach(List<String> others) {
+        Map<String, Vitals> known = new LinkedHashMap<>();
+        others.forEach(other -> vitalsOf(other).ifPresent(theirs -> known.put(other, theirs)));
+        return known;
+    }
+
+>>>>>>> 55539368
     /** Only for replicas that would do better. Where every disk is slow, elections would take what time there is. */
     private void makeWay(Members members) throws IOException {
+<<<<<<< HEAD
         List<String> fit = fitOthers(members, status -> true);
+||||||| constructed merge base
+        members.others().forEach(poller::poll);
+        List<String> fit = members.others().stream()
+                .filter(other -> log.voters().contains(other) && isCurrent(other))
+                .toList();
+=======
+        members.others().forEach(poller::poll);
+        List<String> fit = currentVoters(members);
+>>>>>>> 55539368
         String why = stall;
         if (why != null ? log.isMajority(Set.copyOf(fit)) : !fit.isEmpty()) {
             transferredNanos = System.nanoTime();
@@ -129,6 +260,7 @@ final class Fitness {
         }
     }
 
+<<<<<<< HEAD
     private List<String> fitOthers(Members members, Predicate<PeerStatus> wanted) {
         members.others().forEach(poller::poll);
         return members.others().stream()
@@ -138,5 +270,22 @@ final class Fitness {
                     return status != null && status.current() && wanted.test(status);
                 })
                 .toList();
+||||||| constructed merge base
+    private boolean isCurrent(String other) {
+        PeerStatus status = poller.statusSince(other, System.nanoTime() - ANSWER_NANOS);
+        return status != null && status.current();
+=======
+    /** The preferred one is first, since the lead would go on to it anyway. */
+    private List<String> currentVoters(Members members) {
+        return members.others().stream()
+                .filter(other -> log.voters().contains(other) && isCurrent(other))
+                .sorted(Comparator.comparing(other -> !other.equals(members.preferred())))
+                .toList();
+    }
+
+    private boolean isCurrent(String other) {
+        PeerStatus status = poller.statusSince(other, System.nanoTime() - ANSWER_NANOS);
+        return status != null && status.current();
+>>>>>>> 55539368
     }
 }

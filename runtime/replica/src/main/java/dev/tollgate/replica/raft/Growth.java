@@ -14,15 +14,17 @@ import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.RaftServer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes a cell from three voters to the five that its configuration files list. It is checked in testing/spin/growth.
+ * Has Ratis change the voters: from three to the five that the configuration files list, which is checked in
+ * testing/spin/growth, or in a cell with standbys as {@link Swaps} says.
  *
- * <p>It adds one at a time, so that majorities before and after a step always meet. Ratis's joint consensus is not safe
- * for two: a new leader drops the old voters before they have stored the change. No replica is ever removed, so the
- * replicas in a file include those of every earlier log, and the restart rule needs to know no more.
+ * <p>It adds or removes one at a time, so that majorities before and after a step always meet. Ratis's joint consensus is not
+ * safe for two: a new leader drops the old voters before they have stored the change. A cell without standbys never removes
+ * one, so the replicas in its files include those of every earlier log, and the restart rule needs to know no more.
  */
 final class Growth {
     private static final Logger LOG = LoggerFactory.getLogger(Growth.class);
@@ -52,43 +54,47 @@ final class Growth {
         }
     }
 
-    void step(Members members) throws IOException {
-        RaftServer.Division division = log.division();
+    void step(Members members, Swaps swaps) throws IOException {
         if (hasDroppedFollower()) {
             LOG.warn("Giving up the lead, so that the next leader feeds every replica.");
             log.transferLeadership(null, STEP_DOWN_MS);
-            return;
+        } else if (change.isDone() && log.division().getInfo().isLeaderReady() && !log.votersAreChanging()) {
+            List<String> next = members.hasStandbys() ? swaps.next(members) : withOneMore(members);
+            if (next != null) {
+                changeTo(next);
+            }
         }
-        if (!change.isDone()
-                || !division.getInfo().isLeaderReady()
-                || log.votersAreChanging()
-                || log.voters().size() >= members.size()) {
-            return;
+    }
+
+    private @Nullable List<String> withOneMore(Members members) {
+        List<String> voters = log.voters();
+        if (voters.size() >= members.size()) {
+            return null;
         }
         members.others().forEach(poller::poll);
-        if (members.others().stream().allMatch(other -> agrees(other, members))) {
-            List<String> voters = log.voters();
-            List<String> next = Stream.concat(
-                            voters.stream(),
-                            members.all().stream()
-                                    .filter(name -> !voters.contains(name))
-                                    .limit(1))
-                    .toList();
-            LOG.info("Growing the cell to {}.", next);
-            growingTo = next.size();
-            RaftGroupMemberId self = division.getMemberId();
-            try {
-                change = division.getRaftServer()
-                        .setConfigurationAsync(new SetConfigurationRequest(
-                                ClientId.randomId(),
-                                self.getPeerId(),
-                                self.getGroupId(),
-                                0,
-                                next.stream().map(Members::peer).toList()))
-                        .whenComplete(Growth::report);
-            } catch (RaftException notNow) {
-                LOG.info("The cell cannot grow yet: {}", notNow.getMessage());
-            }
+        Stream<String> newcomer =
+                members.all().stream().filter(name -> !voters.contains(name)).limit(1);
+        return members.others().stream().allMatch(other -> agrees(other, members))
+                ? Stream.concat(voters.stream(), newcomer).toList()
+                : null;
+    }
+
+    private void changeTo(List<String> next) throws IOException {
+        LOG.info("Changing the voters to {}.", next);
+        growingTo = next.size();
+        RaftGroupMemberId self = log.division().getMemberId();
+        try {
+            change = log.division()
+                    .getRaftServer()
+                    .setConfigurationAsync(new SetConfigurationRequest(
+                            ClientId.randomId(),
+                            self.getPeerId(),
+                            self.getGroupId(),
+                            0,
+                            next.stream().map(Members::peer).toList()))
+                    .whenComplete(Growth::report);
+        } catch (RaftException notNow) {
+            LOG.info("The voters cannot change yet: {}", notNow.getMessage());
         }
     }
 
@@ -109,6 +115,7 @@ final class Growth {
     private boolean agrees(String other, Members members) {
         PeerStatus status = poller.statusSince(other, System.nanoTime() - ANSWER_NANOS);
         return status != null
+                && status.lineup() == null
                 && (!log.voters().contains(other) || status.last().reaches(new Position(log.term(), log.votersIndex())))
                 && status.details().listed() == members.size()
                 && !status.isStarting();
@@ -117,10 +124,10 @@ final class Growth {
     private static void report(RaftClientReply reply, Throwable fault) {
         Errors.reportIfFatal(fault);
         if (fault == null && reply.isSuccess()) {
-            LOG.info("The cell has grown.");
+            LOG.info("The voters have changed.");
         } else {
             LOG.warn(
-                    "The cell has not grown, and will try again: {}",
+                    "The voters have not changed, and the cell will try again: {}",
                     String.valueOf(fault != null ? fault : reply.getException()));
         }
     }

@@ -1,14 +1,21 @@
 package dev.tollgate.replica.raft;
 
+<<<<<<< HEAD
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.formats.Binary;
+||||||| constructed merge base
+import dev.tollgate.formats.Binary;
+=======
+>>>>>>> 55539368
 import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.OtherReadings;
 import dev.tollgate.ledger.RecoveredRaises;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replica.activity.Activity;
@@ -17,9 +24,13 @@ import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.replica.store.EncodedBatch;
+import dev.tollgate.replica.store.HistoryOwner;
 import dev.tollgate.replica.store.LogFolderSync;
+import dev.tollgate.replica.store.LogStanding;
 import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.StampedPosition;
 import dev.tollgate.replica.store.Terms;
 import dev.tollgate.replica.store.Voters;
 import java.io.IOException;
@@ -63,10 +74,14 @@ final class LedgerMachine extends BaseStateMachine {
     private final OtherSites otherSites;
     private volatile State state;
     private volatile boolean paused;
+    private volatile boolean packs;
     private volatile long holdLogUntilNanos = System.nanoTime();
     private volatile @Nullable Checkpoint offered;
     private volatile @Nullable Long overruledAt;
     private volatile Terms terms = Terms.NONE;
+    private volatile @Nullable ArchiveMark archived;
+    private volatile @Nullable String clusterId;
+    private volatile boolean repairing;
     private @Nullable Proposal appended;
 
     /** As of the last applied entry. Null from an earlier release's checkpoint until the log next names them. */
@@ -119,7 +134,19 @@ final class LedgerMachine extends BaseStateMachine {
         Checkpoint latest = checkpoints.latest();
         voters = latest == null ? null : latest.voters();
         terms = latest == null ? Terms.NONE : latest.terms();
+<<<<<<< HEAD
         State loaded = open(latest);
+||||||| constructed merge base
+        DiskHistory history = new DiskHistory(data.scratch().resolve("history"), latest, listener::failed);
+        CheckpointSchedule schedule = new CheckpointSchedule(tuning);
+=======
+        DiskHistory history = new DiskHistory(
+                data.scratch().resolve("history"), latest, tuning.historySegmentBytes(), this::historyFailed);
+        archived = snapshot.log().progress().archived();
+        clusterId = snapshot.charter().clusterId();
+        leaveToArchive(history);
+        CheckpointSchedule schedule = new CheckpointSchedule(tuning);
+>>>>>>> 55539368
         if (latest != null) {
             setLastAppliedTermIndex(RaftMessages.termIndex(latest.position()));
         }
@@ -175,6 +202,11 @@ final class LedgerMachine extends BaseStateMachine {
         return state.history;
     }
 
+    /** It is packed only once the rise of the feature level is committed, since the last release cannot read that. */
+    EncodedBatch encode(Batch batch) {
+        return packs ? EncodedBatch.packed(batch) : EncodedBatch.smile(batch);
+    }
+
     @Override
     public TransactionContext startTransaction(RaftClientRequest request) throws IOException {
         return super.startTransaction(request).setStateMachineContext(request.getMessage());
@@ -214,6 +246,7 @@ final class LedgerMachine extends BaseStateMachine {
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
+<<<<<<< HEAD
     /** False if a close is under way. The rest of the log is then skipped, as in a pause. */
     private boolean reportAndLetRatisStop(Throwable fault) {
         boolean isFirst = ending.compareAndSet(false, true);
@@ -229,6 +262,23 @@ final class LedgerMachine extends BaseStateMachine {
         }
     }
 
+||||||| constructed merge base
+=======
+    /** An entry that meets damage would meet it again at every start, sooner than the scrub could repair it. */
+    private void historyFailed(Throwable fault) {
+        try {
+            boolean whileApplying = Thread.holdsLock(this);
+            if (whileApplying) {
+                data.markForFullCheck();
+            }
+        } catch (IOException unmarked) {
+            fault.addSuppressed(unmarked);
+        } finally {
+            listener.failed(fault);
+        }
+    }
+
+>>>>>>> 55539368
     private void apply(TransactionContext transaction) throws IOException {
         LogEntryProto entry = transaction.getLogEntry();
         Position position = new Position(entry.getTerm(), entry.getIndex());
@@ -237,10 +287,36 @@ final class LedgerMachine extends BaseStateMachine {
             // This replica proposed it, so its own ledger now answers.
             state.readings.settle();
         }
+<<<<<<< HEAD
         Step step = advanceBestReading(entry);
         State now = state;
         if (step != null && now.ledger.hasLevel(FeatureLevel.TWO)) {
+||||||| constructed merge base
+        Batch batch = transaction.getStateMachineContext() instanceof Proposal own
+                ? own.batch()
+                : Binary.decode(bytes.toByteArray(), Batch.class);
+        Applied applied = now.ledger.apply(batch);
+        now.history.endBatch();
+        if (now.ledger.hasLevel(FeatureLevel.TWO)) {
+=======
+        EncodedBatch encoded = transaction.getStateMachineContext() instanceof Proposal own
+                ? own.encoded()
+                : EncodedBatch.read(bytes.toByteArray());
+        Batch batch = encoded.batch();
+        Applied applied = now.ledger.apply(batch);
+        packs = now.ledger.has(Capability.PACKED_HISTORY);
+        if (now.ledger.hasLevel(FeatureLevel.TWO)) {
+>>>>>>> 55539368
             terms = terms.withOrigin(LoggedTerms.stampOf(entry));
+        }
+        if (packs) {
+            now.history.useSegments(owner());
+        }
+        now.history.endBatch(encoded);
+        if (applied != null) {
+            archived = applied.books().progress().archived();
+            clusterId = applied.books().estate().charter().clusterId();
+            leaveToArchive(now.history);
         }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         if (step == null) {
@@ -258,6 +334,7 @@ final class LedgerMachine extends BaseStateMachine {
         }
     }
 
+<<<<<<< HEAD
     private @Nullable Step advanceBestReading(LogEntryProto entry) throws IOException {
         OtherReadings readings = state.readings;
         Step step = advance(state, entry, batch -> readings.apply(batch, state.history));
@@ -395,6 +472,45 @@ final class LedgerMachine extends BaseStateMachine {
         }
     }
 
+||||||| constructed merge base
+=======
+    private HistoryOwner owner() {
+        return new HistoryOwner(data.identity().cluster(), data.identity().cell(), terms.origin());
+    }
+
+    private void leaveToArchive(DiskHistory history) {
+        history.leaveToArchive(archived == null || repairing ? 0 : archived.lastSeq());
+    }
+
+    /** A repair adds the events that follow another replica's checkpoint from this one's disk, so they must stay there. */
+    void setRepairing(boolean damaged) {
+        if (damaged != repairing) {
+            synchronized (this) {
+                repairing = damaged;
+                if (!paused) {
+                    leaveToArchive(state.history);
+                }
+            }
+        }
+    }
+
+    /** It waits for the entry that is being applied, so the position covers every event that the history had before. */
+    synchronized @Nullable LogStanding standing() {
+        Position applied = RaftMessages.position(getLastAppliedTermIndex());
+        return packs || state.history.hasSegments()
+                ? new LogStanding(
+                        owner(), clusterId, new StampedPosition(applied, terms.stampOf(applied.term())), archived)
+                : null;
+    }
+
+    /** Of a replica that has applied nothing since it started, and so has only its folder's word for its generation. */
+    LogStanding standingOf(long origin) {
+        HistoryOwner owner =
+                new HistoryOwner(data.identity().cluster(), data.identity().cell(), origin);
+        return new LogStanding(owner, clusterId, new StampedPosition(Position.NONE, Terms.NO_STAMP), null);
+    }
+
+>>>>>>> 55539368
     private void checkpoint(State now, Position position) {
         reading = null;
         Checkpoint.Extras extras = new Checkpoint.Extras(now.activity.stored(), voters, terms);
@@ -420,6 +536,26 @@ final class LedgerMachine extends BaseStateMachine {
             now.readings.giveUpLog();
             now.history.endBatch();
             checkpoint(now, applied);
+        }
+    }
+
+    /**
+     * Saves a migration that has ended, which a quiet cell would otherwise repeat at each start, or frees the disk of
+     * archived segments, without which a full cell would stay quiet. It waits for an entry
+     * beyond the last checkpoint, since a crash while one is replaced at its own position would leave neither.
+     */
+    void saveIfSmaller() throws IOException {
+        boolean trimmed = state.history.wantsCheckpoint();
+        if (trimmed) {
+            listener.entryWanted();
+        }
+        if (trimmed || state.history.hasUnsavedMigration()) {
+            synchronized (this) {
+                if (state.schedule.isIdle()
+                        && !RaftMessages.position(getLastAppliedTermIndex()).equals(checkpoints.latestPosition())) {
+                    checkpointNow();
+                }
+            }
         }
     }
 

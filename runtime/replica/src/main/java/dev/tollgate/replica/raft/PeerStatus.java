@@ -1,8 +1,10 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.replica.store.Lineup;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Starts;
 import dev.tollgate.replica.store.Starts.Start;
+import dev.tollgate.replica.store.StoredLineup;
 import dev.tollgate.replica.store.Terms;
 import java.util.List;
 import java.util.Map;
@@ -28,9 +30,15 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param origin what tells its cell from one that was founded alike, or zero
      * @param terms the latest terms of its records. Null from the release before this one.
      * @param tailTerms the first entry of each term beyond what it knows to be committed, or null if it does not say
+<<<<<<< HEAD
      * @param ledger null from release 0.4.0 or earlier
      * @param brisk its disk and processor have kept {@link Pace}. False from those releases.
      * @param resting it was too slow as the leader, and does not want the lead back yet
+||||||| constructed merge base
+=======
+     * @param vitals null from release 0.3.0
+     * @param lineup null in a cell that has never had standbys
+>>>>>>> 55539368
      */
     record Details(
             boolean leads,
@@ -45,10 +53,18 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
             @Nullable String founding,
             long origin,
             @Nullable Terms terms,
+<<<<<<< HEAD
             @Nullable List<Position> tailTerms,
             LedgerCheck.@Nullable Report ledger,
             boolean brisk,
             boolean resting) {}
+||||||| constructed merge base
+            @Nullable List<Position> tailTerms) {}
+=======
+            @Nullable List<Position> tailTerms,
+            @Nullable Vitals vitals,
+            @Nullable StoredLineup lineup) {}
+>>>>>>> 55539368
 
     /**
      * How far the restart rule lets it take part.
@@ -101,6 +117,16 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
     @Nullable
     Starts roster() {
         return details.starts == null ? null : new Starts(details.starts, details.joined, null, false);
+    }
+
+    @Nullable
+    Lineup lineup() {
+        return details.lineup == null ? null : details.lineup.lineup();
+    }
+
+    /** Whether it may be made a voter. */
+    boolean neverVoted() {
+        return details.lineup != null && details.lineup.neverVoted();
     }
 
     int voterCount() {

@@ -7,6 +7,7 @@ import dev.tollgate.replica.raft.PeerStatus.Details;
 import dev.tollgate.replica.raft.RestartRule.Floor;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Founding;
+import dev.tollgate.replica.store.Lineup;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Seal;
 import dev.tollgate.replica.store.Starts;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
@@ -37,6 +39,9 @@ import org.slf4j.LoggerFactory;
  *   <li>Every other replica answers twice, from the same process.
  * </ul>
  *
+ * <p>In a cell with standbys, both go by the latest {@link Lineup} that any replica tells of. That is checked in
+ * testing/spin/standbys.
+ *
  * <p>The second way needs most folders to be sound, and a folder counts as sound only by its {@link Seal}. Either
  * way, records whose {@link Provenance} is in doubt count for nothing.
  */
@@ -45,8 +50,11 @@ final class Recovery {
     private static final long OVERRIDE_WAIT_NANOS = TimeUnit.SECONDS.toNanos(7);
     private static final String OVERRIDE = " To go on without them, run: tollgate replica override";
 
-    /** Who must answer if no leader does. */
-    private record Awaited(Set<String> others, boolean witnesses) {}
+    /** Who must answer if no leader does, and how many may vote. */
+    private record Awaited(Set<String> others, boolean witnesses, int voters) {}
+
+    /** The entry that a leader will write next, and that leader's voters. */
+    private record NewEntry(Position position, Set<String> voters) {}
 
     /** An entry that a leader had yet to write after this start, and its voters then. */
     private record NewEntry(Position position, List<String> voters) {
@@ -62,6 +70,7 @@ final class Recovery {
     private final Witnesses witnesses;
     private final StatusPoller poller;
     private final Roster roster;
+    private final LineupKeeper lineups;
     private final Founding founding;
     private final DataFolder data;
     private final Seal seal;
@@ -88,6 +97,7 @@ final class Recovery {
             Witnesses witnesses,
             StatusPoller poller,
             Roster roster,
+            LineupKeeper lineups,
             Founding founding,
             DataFolder data,
             Seal seal,
@@ -99,6 +109,7 @@ final class Recovery {
         this.witnesses = witnesses;
         this.poller = poller;
         this.roster = roster;
+        this.lineups = lineups;
         this.founding = founding;
         this.data = data;
         founder = Files.exists(data.founderMark());
@@ -146,13 +157,16 @@ final class Recovery {
         if (!rule.knowsFloor() && !stranger) {
             members.others().forEach(poller::poll);
             Map<String, PeerStatus> heard = heardSince(members, startedNanos);
-            Awaited awaited = awaited(members, heard);
+            Lineup lineup = latestLineup(members, heard);
+            Awaited awaited = awaited(members, lineup, heard);
+            explainSilence(awaited);
             heard.keySet().retainAll(awaited.others);
-            Floor floor = knowsEveryVoter(members, heard) && takeName(members, awaited, heard)
+            Floor floor = knowsEveryVoter(members, awaited, heard) && takeName(awaited, heard)
                     ? findFloor(members, awaited, counted(heard))
                     : null;
             if (floor != null && !stranger) {
                 if (roster.hasJoined()) {
+                    lineups.adopt(lineup);
                     learn(floor);
                 } else if (canBeFed(floor, heard.values())) {
                     // The floor is found again, from answers that have stored this.
@@ -171,15 +185,41 @@ final class Recovery {
         }
     }
 
+    /** A folder of another history may tell of any voters. A leader's lineup is stored, since it may not answer again. */
+    private @Nullable Lineup latestLineup(Members members, Map<String, PeerStatus> heard) throws IOException {
+        List<Lineup> told = new ArrayList<>();
+        Provenance provenance = provenance(members, heard, false);
+        for (PeerStatus status : withoutStrangers(heard, provenance).values()) {
+            Optional.ofNullable(status.lineup()).ifPresent(told::add);
+            if (status.leads()) {
+                lineups.adopt(status.lineup());
+            }
+        }
+        if (!provenance.isStranger(members.self())) {
+            Optional.ofNullable(lineups.latest()).ifPresent(told::add);
+        }
+        return told.stream().max(Lineup.ORDER).orElse(null);
+    }
+
     /**
      * An override at another replica holds for the processes that answered it, and for no later one: the replica
      * may have acknowledged records in between. It is not needed beside a leader.
      */
+<<<<<<< HEAD
     private Awaited awaited(Members members, Map<String, PeerStatus> heard) {
         Set<String> everyone = new HashSet<>(members.others());
         everyone.removeAll(absentNewcomers(members, heard.values()));
+||||||| constructed merge base
+    private Awaited awaited(Members members, Map<String, PeerStatus> heard) {
+        Set<String> everyone = Set.copyOf(members.others());
+=======
+    private Awaited awaited(Members members, @Nullable Lineup lineup, Map<String, PeerStatus> heard) {
+        Set<String> everyone = new TreeSet<>(lineup == null ? members.planned() : lineup.names());
+        int voters = everyone.size();
+        everyone.remove(members.self());
+>>>>>>> 55539368
         if (heard.values().stream().anyMatch(PeerStatus::leads)) {
-            return new Awaited(everyone, true);
+            return new Awaited(everyone, true, voters);
         }
         for (Map.Entry<String, PeerStatus> one : heard.entrySet()) {
             Map<String, Long> answered = one.getValue().details().readiness().goesOnWith();
@@ -187,10 +227,10 @@ final class Recovery {
                 Set<String> others = new HashSet<>(answered.keySet());
                 others.add(one.getKey());
                 others.remove(members.self());
-                return new Awaited(heard.keySet().equals(everyone) ? everyone : others, false);
+                return new Awaited(heard.keySet().containsAll(everyone) ? everyone : others, false, voters);
             }
         }
-        return new Awaited(everyone, true);
+        return new Awaited(everyone, true, voters);
     }
 
     /**
@@ -246,11 +286,17 @@ final class Recovery {
     }
 
     /** Not before it has heard enough for a floor, so that a replaced machine that starts again displaces nobody. */
-    private boolean takeName(Members members, Awaited awaited, Map<String, PeerStatus> heard) throws IOException {
+    private boolean takeName(Awaited awaited, Map<String, PeerStatus> heard) throws IOException {
         boolean enough = heard.size() == awaited.others.size()
+<<<<<<< HEAD
                 || heard.values().stream()
                         .anyMatch(one -> leadsThisVoter(one, members)
                                 && isMajority(heard.keySet(), one.details().voters()));
+||||||| constructed merge base
+                || (2 * heard.size() > members.size() && heard.values().stream().anyMatch(PeerStatus::leads));
+=======
+                || (2 * heard.size() > awaited.voters && heard.values().stream().anyMatch(PeerStatus::leads));
+>>>>>>> 55539368
         if (enough && !roster.holdsName()) {
             roster.takeName();
         }
@@ -313,7 +359,7 @@ final class Recovery {
         boolean overridden = heard.values().stream()
                 .anyMatch(one -> one.details().readiness().acceptsLoss());
         Provenance provenance = provenance(members, heard, overridden);
-        String ahead = overridden ? null : provenance.inexplicable(members.size());
+        String ahead = overridden ? null : provenance.inexplicable(awaited.voters);
         if (ahead != null) {
             obstacle = "the folder of " + ahead + " has records of a term that most replicas have never heard of. If it"
                     + " is a wrong backup, or was missing at an override, empty it. If the other folders are old, it"
@@ -348,6 +394,7 @@ final class Recovery {
         return ours;
     }
 
+<<<<<<< HEAD
     private @Nullable Floor fromLeader(Members members, Map<String, PeerStatus> heard) {
         for (PeerStatus status : heard.values()) {
             if (leadsThisVoter(status, members)
@@ -356,11 +403,35 @@ final class Recovery {
                 newEntry = new NewEntry(
                         new Position(status.term(), status.last().index() + 1),
                         status.details().voters());
+||||||| constructed merge base
+    private @Nullable Floor fromLeader(Members members, Collection<PeerStatus> heard) {
+        for (PeerStatus status : heard) {
+            Details details = status.details();
+            boolean leadsAll = details.leads()
+                    && !details.votersAreChanging()
+                    && details.voters().size() == members.size();
+            if (leadsAll
+                    && status.last().term() == status.term()
+                    && (newEntry == null || status.term() > newEntry.term())) {
+                newEntry = new Position(status.term(), status.last().index() + 1);
+=======
+    private @Nullable Floor fromLeader(Members members, Map<String, PeerStatus> heard) {
+        for (PeerStatus status : heard.values()) {
+            Details details = status.details();
+            Lineup lineup = status.lineup();
+            Set<String> voters = Set.copyOf(lineup == null ? members.planned() : lineup.voters());
+            boolean leadsAll =
+                    details.leads() && !details.votersAreChanging() && voters.equals(Set.copyOf(details.voters()));
+            if (leadsAll && status.last().term() == status.term() && isNews(status.term(), voters)) {
+                newEntry =
+                        new NewEntry(new Position(status.term(), status.last().index() + 1), voters);
+>>>>>>> 55539368
             }
         }
         if (newEntry == null) {
             return null;
         }
+<<<<<<< HEAD
         Position entry = newEntry.position;
         Map<String, PeerStatus> holders = new HashMap<>(heard);
         holders.values()
@@ -369,6 +440,30 @@ final class Recovery {
         return isMajority(holders.keySet(), newEntry.voters)
                 ? new Floor(Math.max(entry.term(), log.term()), entry, newEntry.voters.size())
                 : null;
+||||||| constructed merge base
+        long holders = heard.stream()
+                .filter(status -> status.term() == entry.term() && status.last().reaches(entry))
+                .count();
+        return 2 * holders > members.size()
+                ? new Floor(Math.max(entry.term(), log.term()), entry, members.size())
+                : null;
+=======
+        Position entry = newEntry.position;
+        int voters = newEntry.voters.size();
+        long holders = newEntry.voters.stream()
+                .map(heard::get)
+                .filter(status -> status != null
+                        && status.term() == entry.term()
+                        && status.last().reaches(entry))
+                .count();
+        return 2 * holders > voters ? new Floor(Math.max(entry.term(), log.term()), entry, voters) : null;
+    }
+
+    private boolean isNews(long term, Set<String> voters) {
+        return newEntry == null
+                || term > newEntry.position.term()
+                || (term == newEntry.position.term() && !voters.equals(newEntry.voters));
+>>>>>>> 55539368
     }
 
     /** While a growth waits, the leader has fewer voters than the files list. */
@@ -461,8 +556,9 @@ final class Recovery {
     }
 
     /** A file that lists three of five replicas would let this one miss what the other two hold. */
-    private boolean knowsEveryVoter(Members members, Map<String, PeerStatus> heard) {
+    private boolean knowsEveryVoter(Members members, Awaited awaited, Map<String, PeerStatus> heard) {
         TreeSet<String> unlisted = new TreeSet<>(log.voters());
+        unlisted.addAll(awaited.others);
         for (PeerStatus status : heard.values()) {
             unlisted.addAll(status.details().voters());
         }
@@ -477,20 +573,23 @@ final class Recovery {
     private Map<String, PeerStatus> heardSince(Members members, long nanos) {
         Map<String, PeerStatus> heard = new HashMap<>();
         for (String other : members.others()) {
-            StatusPoller.Poll poll = poller.latest(other);
-            if (poll == null || !poll.askedAfter(nanos)) {
-                continue;
-            }
-            PeerStatus status = poll.status();
-            if (status == null) {
-                obstacle = "it must hear from every other replica"
-                        + (members.size() > 3 ? ", or from a leader and two more" : "") + ", and " + other
-                        + " fails with: " + poll.fault();
-            } else if (status.details().callback().reached().isNoOther()) {
+            PeerStatus status = poller.statusSince(other, nanos);
+            if (status != null && status.details().callback().reached().isNoOther()) {
                 heard.put(other, status);
             }
         }
         return heard;
+    }
+
+    private void explainSilence(Awaited awaited) {
+        for (String other : awaited.others) {
+            StatusPoller.Poll poll = poller.latest(other);
+            if (poll != null && poll.askedAfter(startedNanos) && poll.status() == null) {
+                obstacle = "it must hear from every other replica"
+                        + (awaited.voters > 3 ? ", or from a leader and two more" : "") + ", and " + other
+                        + " fails with: " + poll.fault();
+            }
+        }
     }
 
     /** Its own term counts too: it may have voted in it. */

@@ -77,10 +77,12 @@ final class RestartRule {
                 && log.last().reaches(witnesses.ahead());
     }
 
-    /** An earlier release's folder or backup may have missed a growth. Each new term names the voters again. */
+    /** An earlier release's folder or backup may have missed a growth. Each new term or change names the voters again. */
     private boolean knowsItsVoters() {
         Floor known = requireNonNull(floor);
-        return log.voters().size() >= known.voters || log.last().term() > known.position.term();
+        return log.voters().size() >= known.voters
+                || log.votersIndex() > known.position.index()
+                || log.last().term() > known.position.term();
     }
 
     /** The shortest log that it would vote for, or null if it does not vote yet. */

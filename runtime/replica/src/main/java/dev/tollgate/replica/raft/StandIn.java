@@ -96,6 +96,7 @@ final class StandIn {
                 && !rule.caughtUp()
                 && !log.last().reaches(rule.floorPosition())
                 && log.running()
+                && !participant.isIdle()
                 && !participant.roster.isSuperseded()
                 && participant.contact.now().silenceMs() > LEADERLESS_MS;
     }

@@ -6,6 +6,7 @@ import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.Checksum;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.HistoryFile;
 import dev.tollgate.replica.store.Manifest;
 import dev.tollgate.replica.store.Position;
 import java.io.IOException;
@@ -89,7 +90,8 @@ public final class CheckpointService implements BindableService {
     }
 
     private Piece read(Piece.Request request) throws IOException {
-        Path file = Checkpoint.file(checkpoints.pin(request.position(), PIN), request.file());
+        Path folder = checkpoints.pin(request.position(), PIN);
+        Path file = Checkpoint.file(HistoryFile.isName(request.file()) ? data.history() : folder, request.file());
         try (InputStream in = Files.newInputStream(file)) {
             in.skipNBytes(request.offset());
             return new Piece(in.readNBytes(Protocol.PIECE_BYTES));

@@ -9,6 +9,7 @@ import dev.tollgate.replica.refill.RefillSource.Range;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checksum;
 import dev.tollgate.replica.store.Folders;
+import dev.tollgate.replica.store.HistoryFile;
 import dev.tollgate.replica.store.Manifest;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -67,7 +68,7 @@ final class Download {
 
     void distrust(Manifest manifest) throws IOException {
         parts(manifest).stream()
-                .filter(part -> part.getFileName().toString().contains("MANIFEST-"))
+                .filter(part -> part.getFileName().toString().matches(".*(MANIFEST-.*|history\\.smile)"))
                 .forEach(damagedAtSource::add);
     }
 
@@ -76,8 +77,8 @@ final class Download {
         damagedAtSource.clear();
     }
 
-    /** Drops what the manifest does not name, and takes the tables that this replica has already. */
-    void aimAt(Manifest manifest, @Nullable Checkpoint own) throws IOException {
+    /** Drops what the manifest does not name, and takes the files that this replica has already. */
+    void aimAt(Manifest manifest, @Nullable Checkpoint own, Path ownHistory) throws IOException {
         Set<Path> wanted = parts(manifest);
         for (Path file : Folders.list(Files.createDirectories(folder))) {
             if (!wanted.contains(file)) {
@@ -85,11 +86,18 @@ final class Download {
             }
         }
         verified.retainAll(wanted);
+        // Its segments are of use even if its checkpoints were set aside.
+        for (Map.Entry<String, Checksum> file : manifest.files().entrySet()) {
+            Path part = part(file.getKey(), file.getValue());
+            if (HistoryFile.isName(file.getKey()) && !Files.exists(part)) {
+                linkIfWhole(part, Checkpoint.file(ownHistory, file.getKey()), file.getValue());
+            }
+        }
         if (own != null) {
             for (Map.Entry<String, Checksum> file : own.manifest().files().entrySet()) {
                 Path part = part(file.getKey(), file.getValue());
                 Path mine = own.folder().resolve(file.getKey());
-                if (wanted.contains(part) && !Files.exists(part)) {
+                if (wanted.contains(part) && !Files.exists(part) && !Checkpoint.grows(mine)) {
                     linkIfWhole(part, mine, file.getValue());
                 }
             }

@@ -67,7 +67,7 @@ public final class Refill {
         try {
             Offer offer = choose(sources, index, leader);
             Manifest manifest = offer.manifest;
-            download.aimAt(manifest, intactOwn());
+            download.aimAt(manifest, intactOwn(), data.history());
             long totalBytes = manifest.files().values().stream()
                     .mapToLong(Checksum::bytes)
                     .sum();
@@ -128,7 +128,7 @@ public final class Refill {
         return best;
     }
 
-    /** Takes no checkpoint with the same list of tables again, while any other is on offer. */
+    /** Takes no checkpoint with the same list of tables or segments again, while any other is on offer. */
     public void refuse(Checkpoint copied, String why) throws IOException {
         download.distrust(copied.manifest());
         progress.stalled(why);

@@ -96,8 +96,10 @@ final class RefillSource implements AutoCloseable {
             for (long offset = range.from; offset < range.to; offset += Protocol.PIECE_BYTES) {
                 fillWindow();
                 byte[] bytes = await(window.remove()).bytes();
-                out.write(bytes);
-                progress.accept(bytes.length);
+                // The open segment has grown since the checkpoint.
+                int length = (int) Math.min(bytes.length, range.to - offset);
+                out.write(bytes, 0, length);
+                progress.accept(length);
             }
         }
 

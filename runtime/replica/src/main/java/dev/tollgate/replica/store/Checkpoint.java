@@ -1,11 +1,14 @@
 package dev.tollgate.replica.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.replica.activity.Activity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -16,9 +19,11 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /**
- * A folder that holds the whole state at one position of the log: the history's tables, the ledger, the voters, and the
- * last day's activity.
+ * The whole state at one position of the log: the history, the ledger, the voters, and the last day's activity. It is one
+ * folder, but for the history's sealed files, which all of a replica's checkpoints share.
  *
+ * @param files those in its folder
+ * @param manifest of the shared files too
  * @param ledgerBytes the size of the one part that each checkpoint writes anew
  */
 public record Checkpoint(Path folder, Position position, List<Path> files, Manifest manifest, long ledgerBytes) {
@@ -26,7 +31,8 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
     private static final String ACTIVITY = "activity.smile";
     private static final String VOTERS = "voters.smile";
     private static final String TERMS = "terms.smile";
-    private static final Set<String> BESIDE_THE_HISTORY = Set.of(LEDGER, ACTIVITY, VOTERS, TERMS, Manifest.FILE);
+    private static final Set<String> BESIDE_THE_TABLES =
+            Set.of(LEDGER, ACTIVITY, VOTERS, TERMS, Manifest.FILE, SegmentList.FILE);
     private static final Pattern FILE_NAME = Pattern.compile("\\w[\\w.-]*");
 
     /** What a replica saves beside the ledger and the history. */
@@ -53,7 +59,11 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
                 .filter(file -> !file.toString().endsWith(".md5"))
                 .toList();
         return new Checkpoint(
-                folder, position(folder), files, Manifest.read(folder), Files.size(folder.resolve(LEDGER)));
+                folder,
+                position(folder),
+                files,
+                Manifest.read(folder).with(SegmentList.in(folder)),
+                Files.size(folder.resolve(LEDGER)));
     }
 
     public static String folderName(Position position) {
@@ -77,6 +87,30 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
         return file.toString().endsWith(".sst");
     }
 
+    /** Whether more is appended to that file than belongs to the checkpoint. */
+    public static boolean grows(Path file) {
+        return file.endsWith(SegmentList.OPEN_SEGMENT);
+    }
+
+    /** A checkpoint that is not in place yet has the shared files in its own folder. */
+    public Path path(String name) {
+        Path own = folder.resolve(name);
+        return HistoryFile.isName(name) && Collections.binarySearch(files, own) < 0
+                ? requireNonNull(folder.getParent())
+                        .resolveSibling(DataFolder.HISTORY)
+                        .resolve(name)
+                : own;
+    }
+
+    /** Those outside its folder. */
+    public List<Path> sharedFiles() {
+        return manifest.files().keySet().stream()
+                .sorted()
+                .map(this::path)
+                .filter(file -> !file.startsWith(folder))
+                .toList();
+    }
+
     /** Of all that it holds or should hold, but for the manifest. */
     Set<String> fileNames() {
         Set<String> names = new HashSet<>(manifest.files().keySet());
@@ -92,18 +126,18 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
     /** Reads all of it. */
     public void verify() throws IOException {
         for (String name : fileNames()) {
-            manifest.verify(folder.resolve(name));
+            manifest.verify(path(name));
         }
         verifyHistory();
     }
 
     /**
-     * Reads all but the tables and the activity. RocksDB checks each block of a table as it reads it, so a start takes no
-     * longer for a larger history.
+     * Reads all but the activity and the history's finished files. Each block of those is checked as it is read, so a
+     * start takes little longer for a larger history.
      */
     void verifyForOpening() throws IOException {
         for (String name : fileNames()) {
-            if (!isTable(folder.resolve(name)) && !name.equals(ACTIVITY)) {
+            if (!isTable(folder.resolve(name)) && !HistoryFile.isName(name) && !name.equals(ACTIVITY)) {
                 manifest.verify(folder.resolve(name));
             }
         }
@@ -112,7 +146,32 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
 
     /** Checksums show only that it is as it was signed. */
     public void verifyHistory() throws IOException {
-        HistoryCheck.require(folder, ledger().lastSeq());
+        long lastSeq = ledger().lastSeq();
+        SegmentList list = SegmentList.in(folder);
+        if (list == null) {
+            HistoryCheck.require(folder, lastSeq);
+            return;
+        }
+        list.requireReach(folder, lastSeq);
+        if (list.tablesLastSeq() > 0) {
+            HistoryCheck.require(folder, list.tablesLastSeq());
+        }
+        for (HistoryFile file : list.sealed().toList()) {
+            if (Files.size(path(file.name())) != file.checksum().bytes()) {
+                throw new DamagedFileException(path(file.name()), "its length has changed");
+            }
+        }
+        // Every new ID is sought in every run, so a replica could not live with a foreign one until it was repaired.
+        for (HistoryFile listed : list.runs()) {
+            try (IdRun run = new IdRun(path(listed.name()), list.owner(), listed)) {
+                run.requireOwn();
+            }
+        }
+        for (HistoryFile listed : list.hashRuns()) {
+            try (HashRun run = new HashRun(path(listed.name()), list.owner(), listed)) {
+                run.requireOwn();
+            }
+        }
     }
 
     static void writeLedger(Path folder, Snapshot ledger) throws IOException {
@@ -154,12 +213,13 @@ public record Checkpoint(Path folder, Position position, List<Path> files, Manif
     }
 
     /** Table files never change, so they are linked, and this takes no longer for a larger history. */
-    void restoreHistory(Path target) throws IOException {
+    void restoreTables(Path target) throws IOException {
         for (Path file : files) {
-            Path copy = target.resolve(file.getFileName());
+            String name = file.getFileName().toString();
+            Path copy = target.resolve(name);
             if (isTable(file)) {
                 Files.createLink(copy, file);
-            } else if (!BESIDE_THE_HISTORY.contains(file.getFileName().toString())) {
+            } else if (!BESIDE_THE_TABLES.contains(name) && !SegmentList.vouchesFor(name)) {
                 Files.copy(file, copy);
             }
         }

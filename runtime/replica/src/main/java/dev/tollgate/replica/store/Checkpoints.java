@@ -4,11 +4,14 @@ import dev.tollgate.ledger.Snapshot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,9 @@ import org.jspecify.annotations.Nullable;
 public final class Checkpoints {
     private final DataFolder data;
     private final Map<Position, Long> pinnedUntilNanos = new ConcurrentHashMap<>();
+
+    /** Held from when shared files are put in place until their checkpoint is, so that none is taken for unused. */
+    private final Object filing = new Object();
 
     public Checkpoints(DataFolder data) {
         this.data = data;
@@ -58,8 +64,15 @@ public final class Checkpoints {
     }
 
     /** Completes a draft that holds the history's files. {@code known} has the checksums of its older tables. */
-    Checkpoint publish(Path draft, Position position, Snapshot ledger, Manifest known) throws IOException {
-        HistoryCheck.requireBeforeSigning(draft, ledger.lastSeq());
+    Checkpoint publish(Path draft, @Nullable SegmentList list, Position position, Snapshot ledger, Manifest known)
+            throws IOException {
+        if (list == null || list.tablesLastSeq() > 0) {
+            HistoryCheck.requireBeforeSigning(draft, list == null ? ledger.lastSeq() : list.tablesLastSeq());
+        }
+        if (list != null) {
+            list.requireReach(draft, ledger.lastSeq());
+            CheckedFile.write(draft.resolve(SegmentList.FILE), list);
+        }
         Checkpoint.writeLedger(draft, ledger);
         known.next(draft).write(draft);
         return adopt(draft, position);
@@ -68,10 +81,13 @@ public final class Checkpoints {
     /** Moves a whole checkpoint into place. */
     public Checkpoint adopt(Path whole, Position position) throws IOException {
         Files.createDirectories(data.checkpoints());
-        if (Files.exists(folder(position))) {
-            replace(whole, position);
-        } else {
-            Folders.publish(whole, folder(position));
+        synchronized (filing) {
+            share(whole);
+            if (Files.exists(folder(position))) {
+                replace(whole, position);
+            } else {
+                Folders.publish(whole, folder(position));
+            }
         }
         Checkpoint adopted = Checkpoint.at(folder(position));
         // A reader that has just listed the one before has yet to pin it.
@@ -79,6 +95,7 @@ public final class Checkpoints {
         return adopted;
     }
 
+<<<<<<< HEAD
     /** Keeps the latest for the operator, unless one is kept already. It may be the only record of some answers. */
     public synchronized void keepAsParted() throws IOException {
         Checkpoint latest = latest();
@@ -91,6 +108,28 @@ public final class Checkpoints {
         }
     }
 
+||||||| constructed merge base
+=======
+    /** Moves the history's sealed files to the shared folder. One that is there already is the same, or damaged. */
+    private void share(Path whole) throws IOException {
+        List<Path> files = Folders.list(whole).stream()
+                .filter(file -> HistoryFile.isName(file.getFileName().toString()))
+                .toList();
+        if (files.isEmpty()) {
+            return;
+        }
+        Files.createDirectories(data.history());
+        for (Path file : files) {
+            Folders.sync(file);
+            Files.move(file, data.history().resolve(file.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+            // A rename between two links to one file leaves both.
+            Files.deleteIfExists(file);
+        }
+        Folders.sync(data.history());
+        Folders.sync(data.group());
+    }
+
+>>>>>>> 55539368
     /** The repair of a damaged one, in a cell that has logged nothing since. */
     private synchronized void replace(Path whole, Position position) throws IOException {
         Folders.syncAll(whole);
@@ -108,7 +147,38 @@ public final class Checkpoints {
         return folder(position);
     }
 
-    public synchronized void dropAllBut(int newest) throws IOException {
+    public void dropAllBut(int newest) throws IOException {
+        synchronized (filing) {
+            dropFolders(newest);
+            deleteUnusedFiles();
+        }
+    }
+
+    /** A checkpoint whose list cannot be read may need any of them, and so may the one that replaces it. */
+    private void deleteUnusedFiles() throws IOException {
+        List<Path> folders = foldersNewestFirst();
+        Set<String> used = new HashSet<>();
+        for (Path folder : folders) {
+            try {
+                SegmentList list = SegmentList.in(folder);
+                if (list != null) {
+                    list.sealed().forEach(file -> used.add(file.name()));
+                } else if (folder.equals(folders.get(0))) {
+                    return;
+                }
+            } catch (DamagedFileException unreadable) {
+                return;
+            }
+        }
+        for (Path file : folders.isEmpty() ? List.<Path>of() : Folders.list(data.history())) {
+            String name = file.getFileName().toString();
+            if (HistoryFile.isName(name) && !used.contains(name)) {
+                Files.deleteIfExists(file);
+            }
+        }
+    }
+
+    private synchronized void dropFolders(int newest) throws IOException {
         long now = System.nanoTime();
         pinnedUntilNanos.values().removeIf(until -> now - until > 0);
         for (Position old : newestFirst().stream().skip(newest).toList()) {

@@ -7,14 +7,14 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Footprint;
 import dev.tollgate.model.Lease;
+import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -23,23 +23,31 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import org.apache.ratis.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * A history in RocksDB. One thread of its own encodes and another writes, and until then look-ups find the decision on the
+ * A replica's history. A thread of its own writes to the {@link WorkingCopy}, and until then look-ups find the decision on the
  * heap. Only checkpoints of it are durable. One thread appends, and any may read.
  */
 public final class DiskHistory implements History, AutoCloseable {
+    public static final long SEGMENT_BYTES = 64 << 20;
+
+    private static final Logger LOG = LoggerFactory.getLogger(DiskHistory.class);
+
     /** Of events on the heap, so that a checkpoint does not hold up applying. */
     private static final int MAX_UNWRITTEN_BYTES =
             (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
 
     @FunctionalInterface
     private interface Access<T> {
-        T on(EventTables tables) throws RocksDBException, IOException;
+        T on(WorkingCopy copy) throws RocksDBException, IOException;
     }
 
+<<<<<<< HEAD
     /** RocksDB's working copy of a checkpoint. */
     private static final class WorkingCopy {
         final Path folder;
@@ -60,10 +68,36 @@ public final class DiskHistory implements History, AutoCloseable {
                 throw HistoryCheck.explained(folder, fault);
             }
         }
+||||||| constructed merge base
+    /** RocksDB's working copy of a checkpoint. */
+    private static final class WorkingCopy {
+        final Path folder;
+        final EventTables tables;
+        volatile Manifest checksums;
+
+        WorkingCopy(Path folder, @Nullable Checkpoint from) throws IOException {
+            this.folder = folder;
+            checksums = from == null ? Manifest.EMPTY : from.manifest();
+            Folders.delete(folder);
+            Files.createDirectories(folder);
+            if (from != null) {
+                from.restoreHistory(folder);
+            }
+            try {
+                tables = new EventTables(folder);
+            } catch (RocksDBException fault) {
+                throw new IOException(fault.getMessage(), fault);
+            }
+        }
+=======
+    @FunctionalInterface
+    interface SegmentAccess<T> {
+        T on(SegmentStore segments) throws IOException;
+>>>>>>> 55539368
     }
 
+    private final long segmentBytes;
     private final Consumer<Throwable> onFault;
-    private final ExecutorService encoder = Executors.newSingleThreadExecutor(Threads.named("history-encoder"));
     private final ExecutorService writer = Executors.newSingleThreadExecutor(Threads.named("history-writer"));
     private final ExecutorService publisher = Executors.newSingleThreadExecutor(Threads.named("history-publisher"));
     private final Semaphore room = new Semaphore(MAX_UNWRITTEN_BYTES);
@@ -74,12 +108,25 @@ public final class DiskHistory implements History, AutoCloseable {
     private volatile boolean usable = true;
     private volatile WorkingCopy copy;
     private List<Event> page = new ArrayList<>();
+    private @Nullable HistoryOwner owner;
+    private long archivedSeq;
 
     /** Replaces {@code folder} by the checkpoint's content. {@code onFault} hears of a failed read or write. */
     public DiskHistory(Path folder, @Nullable Checkpoint from, Consumer<Throwable> onFault) throws IOException {
+        this(folder, from, SEGMENT_BYTES, onFault);
+    }
+
+    public DiskHistory(Path folder, @Nullable Checkpoint from, long segmentBytes, Consumer<Throwable> onFault)
+            throws IOException {
+        this.segmentBytes = segmentBytes;
         this.onFault = onFault;
         Folders.delete(folder);
-        copy = new WorkingCopy(folder.resolve("a"), from);
+        copy = new WorkingCopy(folder.resolve("a"), from, segmentBytes, onFault);
+    }
+
+    /** The batch that ends next, and all later ones, go into segments, which the last release cannot read. */
+    public void useSegments(HistoryOwner ofSegments) {
+        owner = ofSegments;
     }
 
     @Override
@@ -96,28 +143,46 @@ public final class DiskHistory implements History, AutoCloseable {
         }
     }
 
+<<<<<<< HEAD
     @Override
     public Optional<Instant> admittedAt(String id) {
         return inTurn(open -> Optional.ofNullable(open.admission(id))).join().map(Event::time);
     }
 
     /** Hands what was appended to the writer. Waits only if the writer is far behind. */
+||||||| constructed merge base
+    /** Hands what was appended to the writer. Waits only if the writer is far behind. */
+=======
+>>>>>>> 55539368
     public void endBatch() {
+        endBatch(null);
+    }
+
+    /** Hands what was appended to the writer, with the batch that made it. Waits only if the writer is far behind. */
+    public void endBatch(@Nullable EncodedBatch source) {
         if (page.isEmpty()) {
             return;
         }
         List<Event> full = page;
         page = new ArrayList<>();
-        int permits = (int) Math.min(full.stream().mapToLong(Footprint::of).sum(), MAX_UNWRITTEN_BYTES);
+        long bytes = source == null
+                ? 0
+                : source.bytes().length
+                        + 2 * Footprint.OBJECT_BYTES * source.batch().entries().size();
+        for (Event event : full) {
+            bytes += Footprint.of(event);
+        }
+        int permits = (int) Math.min(bytes, MAX_UNWRITTEN_BYTES);
         room.acquireUninterruptibly(permits);
-        CompletableFuture<List<byte[]>> encoded =
-                CompletableFuture.supplyAsync(() -> EventTables.encode(full), encoder);
-        CompletableFuture<?> unused =
-                inTurn(open -> write(full, encoded.join())).whenComplete((done, fault) -> room.release(permits));
+        HistoryOwner ofSegments = owner;
+        CompletableFuture<?> unused = inTurn(open -> {
+                    open.write(full, source, ofSegments);
+                    return written(full);
+                })
+                .whenComplete((done, fault) -> room.release(permits));
     }
 
-    private List<Event> write(List<Event> events, List<byte[]> encoded) throws RocksDBException {
-        copy.tables.write(events, encoded);
+    private List<Event> written(List<Event> events) {
         for (Event event : events) {
             if (event instanceof Event.Admit admit) {
                 unwrittenDecisions.remove(admit.id());
@@ -136,7 +201,7 @@ public final class DiskHistory implements History, AutoCloseable {
         Lease.State ending = unwrittenEndings.get(id);
         Decided decided = unwrittenDecisions.get(id);
         if (decided == null && !absences.contains(id)) {
-            decided = use(open -> Optional.ofNullable(open.find(id))).orElse(null);
+            decided = use(open -> open.find(id)).orElse(null);
         }
         return decided == null || ending == null ? decided : new Decided(decided.query(), decided.decision(), ending);
     }
@@ -147,24 +212,28 @@ public final class DiskHistory implements History, AutoCloseable {
         if (ending != null || unwrittenDecisions.containsKey(id)) {
             return new Outcome.Settled(ending);
         }
-        return absences.contains(id)
-                ? null
-                : use(open -> Optional.ofNullable(open.peek(id))).orElse(null);
+        return absences.contains(id) ? null : use(open -> open.peek(id)).orElse(null);
     }
 
+<<<<<<< HEAD
     /** It sees only those that {@link #events} has given, or could. */
     public Event.@Nullable Admit admission(String id) {
         return use(open -> Optional.ofNullable(open.admission(id))).orElse(null);
     }
 
     /** Spares later look-ups of a new ID the search. It never waits for the disk, so an event loop may call it. */
+||||||| constructed merge base
+    /** Spares later look-ups of a new ID the search. It never waits for the disk, so an event loop may call it. */
+=======
+    /** Spares later look-ups of a new ID the search of the tables. It never waits for the disk, so an event loop may call it. */
+>>>>>>> 55539368
     public void expect(String id) {
-        if (!closing.readLock().tryLock()) {
+        if (copy.hasSegments() || !closing.readLock().tryLock()) {
             return;
         }
         try {
             absences.addIf(
-                    id, sought -> usable && !unwrittenDecisions.containsKey(sought) && !copy.tables.mayHave(sought));
+                    id, sought -> usable && !unwrittenDecisions.containsKey(sought) && copy.tablesRuleOut(sought));
         } finally {
             closing.readLock().unlock();
         }
@@ -176,7 +245,56 @@ public final class DiskHistory implements History, AutoCloseable {
      */
     public List<Event> events(long after, int limit) {
         inTurn(open -> true).join();
-        return use(open -> open.read(after, limit));
+        return use(open -> open.events(after, limit));
+    }
+
+    /**
+     * Lets the history forget the IDs that were settled by that event, and drop their segments. It takes effect after the
+     * checkpoints that have been asked for, since the log that follows those may still need the IDs. Zero stops it.
+     */
+    public void leaveToArchive(long lastSeq) {
+        if (lastSeq != archivedSeq) {
+            archivedSeq = lastSeq;
+            CompletableFuture<?> unused = inTurn(open -> {
+                open.leaveToArchive(lastSeq);
+                return true;
+            });
+        }
+    }
+
+    /** The archived IDs that have this one's hash. None shows that an ID which {@link #find} has just lacked is new. */
+    public List<ArchivedId> archivedLike(String id) {
+        return copy.trimmedSeq() == 0 ? List.of() : inSegments(store -> store.archivedLike(id), List.of());
+    }
+
+    /** Up to this event, an empty page of {@link #events} means that only the archive has them. */
+    public long trimmedSeq() {
+        return copy.trimmedSeq();
+    }
+
+    <T> T inSegments(SegmentAccess<T> access, T ifNone) {
+        return use(open -> {
+            SegmentStore store = open.segments();
+            return store == null ? ifNone : access.on(store);
+        });
+    }
+
+    /** Whether a checkpoint would free the disk of archived files. */
+    public boolean wantsCheckpoint() {
+        return copy.wantsCheckpoint();
+    }
+
+    public boolean hasSegments() {
+        return copy.hasSegments();
+    }
+
+    public HistorySize size() {
+        return copy.size();
+    }
+
+    /** Whether the latest checkpoint holds tables that the next would be rid of. */
+    public boolean hasUnsavedMigration() {
+        return copy.hasUnsavedMigration();
     }
 
     @Override
@@ -192,18 +310,12 @@ public final class DiskHistory implements History, AutoCloseable {
 
     public CompletableFuture<Checkpoint> checkpoint(
             Checkpoints into, Position position, Snapshot ledger, Checkpoint.Extras extras) {
-        record Draft(Path folder, WorkingCopy of) {}
-        return inTurn(open -> {
-                    Path folder = into.draft();
-                    open.checkpoint(folder);
-                    return new Draft(folder, copy);
-                })
+        record Drafted(WorkingCopy.Draft draft, WorkingCopy of) {}
+        return inTurn(open -> new Drafted(open.draft(into.draft()), open))
                 .thenApplyAsync(
-                        draft -> use(open -> {
-                            extras.write(draft.folder);
-                            Checkpoint saved = into.publish(draft.folder, position, ledger, draft.of.checksums);
-                            draft.of.checksums = saved.manifest();
-                            return saved;
+                        drafted -> use(open -> {
+                            extras.write(drafted.draft.folder());
+                            return drafted.of.publish(drafted.draft, into, position, ledger);
                         }),
                         publisher);
     }
@@ -218,11 +330,11 @@ public final class DiskHistory implements History, AutoCloseable {
 
     private boolean rebaseInTurn(Checkpoint good) {
         WorkingCopy old = copy;
-        WorkingCopy fresh =
-                use(open -> new WorkingCopy(old.folder.resolveSibling(old.folder.endsWith("a") ? "b" : "a"), good));
-        boolean whole = use(open -> caughtUp(fresh.tables, open)) && switchTo(fresh);
+        WorkingCopy fresh = use(open -> new WorkingCopy(
+                old.folder.resolveSibling(old.folder.endsWith("a") ? "b" : "a"), good, segmentBytes, onFault));
+        boolean whole = use(open -> caughtUp(fresh, open)) && switchTo(fresh);
         WorkingCopy unused = whole ? old : fresh;
-        unused.tables.close();
+        IOUtils.cleanup(LOG, unused);
         return use(open -> {
             Folders.delete(unused.folder);
             return whole;
@@ -232,20 +344,21 @@ public final class DiskHistory implements History, AutoCloseable {
     private boolean switchTo(WorkingCopy fresh) {
         closing.writeLock().lock();
         try {
-            if (usable) {
-                copy = fresh;
+            // A reader that has missed an ID in the index of one copy goes on to the archived IDs of the next.
+            if (!usable || fresh.trimmedSeq() < copy.trimmedSeq()) {
+                return false;
             }
-            return usable;
+            copy = fresh;
+            return true;
         } finally {
             closing.writeLock().unlock();
         }
     }
 
-    private static boolean caughtUp(EventTables behind, EventTables ahead) {
+    private static boolean caughtUp(WorkingCopy behind, WorkingCopy ahead) throws IOException {
         try {
-            behind.catchUpWith(ahead);
-            return true;
-        } catch (RocksDBException damaged) {
+            return behind.catchUpWith(ahead);
+        } catch (RocksDBException | DamagedFileException | NoSuchFileException | FileNotFoundException damaged) {
             return false;
         }
     }
@@ -269,8 +382,16 @@ public final class DiskHistory implements History, AutoCloseable {
 
     private <T> T guarded(Access<T> access) {
         try {
+<<<<<<< HEAD
             return access.on(copy.tables);
         } catch (RocksDBException | IOException | RuntimeException | Error fault) {
+||||||| constructed merge base
+            return access.on(copy.tables);
+        } catch (RocksDBException | IOException | RuntimeException | OutOfMemoryError fault) {
+=======
+            return access.on(copy);
+        } catch (RocksDBException | IOException | RuntimeException | OutOfMemoryError | InternalError fault) {
+>>>>>>> 55539368
             usable = false;
             onFault.accept(fault);
             throw new IllegalStateException("The history has failed.", fault);
@@ -281,12 +402,11 @@ public final class DiskHistory implements History, AutoCloseable {
     @Override
     public void close() {
         usable = false;
-        encoder.shutdown();
         writer.shutdown();
         publisher.shutdown();
         closing.writeLock().lock();
         try {
-            copy.tables.close();
+            IOUtils.cleanup(LOG, copy);
         } finally {
             closing.writeLock().unlock();
         }

@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * The history's two RocksDB tables. {@code events} maps a seq to its event. The index maps an ID to the seq of its
+ * The history below feature level 3, in two RocksDB tables. {@code events} maps a seq to its event. The index maps an ID to the seq of its
  * decision, to which the release appends its cause. There is no write-ahead log: Raft's log is one.
  */
 final class EventTables implements AutoCloseable {
@@ -152,16 +151,11 @@ final class EventTables implements AutoCloseable {
         return resource;
     }
 
-    static List<byte[]> encode(List<Event> page) {
-        return page.stream().map(Binary::encode).toList();
-    }
-
-    void write(List<Event> page, List<byte[]> encodedPage) throws RocksDBException {
+    void write(List<Event> page) throws RocksDBException {
         try (WriteBatch batch = new WriteBatch()) {
-            Iterator<byte[]> encoded = encodedPage.iterator();
             for (Event event : page) {
                 byte[] seq = key(event.seq());
-                batch.put(events, seq, encoded.next());
+                batch.put(events, seq, Binary.encode(event));
                 if (event instanceof Event.Admit admit) {
                     batch.put(index, key(admit.id()), seq);
                 } else if (event instanceof Event.Reject reject) {
@@ -253,7 +247,7 @@ final class EventTables implements AutoCloseable {
         }
         List<Event> page = ahead.read(last, EVENTS_AT_ONCE);
         while (!page.isEmpty()) {
-            write(page, encode(page));
+            write(page);
             page = ahead.read(page.get(page.size() - 1).seq(), EVENTS_AT_ONCE);
         }
     }

@@ -19,6 +19,13 @@ import org.apache.ratis.util.function.CheckedConsumer;
 public final class Folders {
     private Folders() {}
 
+    /** A checkpoint's own name for a file of the history goes when the checkpoint does. */
+    static void deleteIfIn(Path workingFolder, Path file) throws IOException {
+        if (file.startsWith(workingFolder)) {
+            Files.delete(file);
+        }
+    }
+
     /** Sorted by name. Empty if the folder is missing. */
     public static List<Path> list(Path folder) throws IOException {
         if (!Files.isDirectory(folder)) {
@@ -41,6 +48,13 @@ public final class Folders {
     public static void delete(Path folder) throws IOException {
         if (Files.exists(folder)) {
             FileUtils.deleteFully(folder);
+        }
+    }
+
+    public static void link(List<Path> files, Path folder) throws IOException {
+        Files.createDirectories(folder);
+        for (Path file : files) {
+            Files.createLink(folder.resolve(file.getFileName()), file);
         }
     }
 

@@ -56,11 +56,22 @@ public final class Inspection {
             throws IOException {
         EventTables.loadLibrary(data.scratch());
         Inspection inspection = new Inspection(data, seal);
+<<<<<<< HEAD
         Position checkpoint = inspection.soundCheckpoint(check);
         inspection.checkLog(checkpoint.index());
         inspection.checkEnd(checkpoint.index());
         new TermFile(data)
                 .restore(Math.max(checkpoint.term(), inspection.lastLogged().term()));
+||||||| constructed merge base
+        long checkpointIndex = inspection.soundCheckpoint().index();
+        inspection.checkLog(checkpointIndex);
+        inspection.checkEnd(checkpointIndex);
+=======
+        long checkpointIndex = inspection.soundCheckpoint().index();
+        Files.deleteIfExists(data.fullCheckMark());
+        inspection.checkLog(checkpointIndex);
+        inspection.checkEnd(checkpointIndex);
+>>>>>>> 55539368
         if (Files.exists(data.log())) {
             // Ratis counts all that it finds as synced, though a killed process may have left it in the page cache.
             Folders.syncAll(data.log());
@@ -71,13 +82,31 @@ public final class Inspection {
     private Position soundCheckpoint(CheckedConsumer<Checkpoint, IOException> check) throws IOException {
         for (Path folder : new Checkpoints(data).foldersNewestFirst()) {
             try {
+<<<<<<< HEAD
                 check.accept(Checkpoint.at(folder));
+||||||| constructed merge base
+                Checkpoint.at(folder).verifyForOpening();
+=======
+                if (Files.exists(data.fullCheckMark())) {
+                    Checkpoint.at(folder).verify();
+                } else {
+                    Checkpoint.at(folder).verifyForOpening();
+                }
+>>>>>>> 55539368
                 return Checkpoint.position(folder);
             } catch (DamagedFileException | NoSuchFileException fault) {
-                setAside(List.of(folder), fault.toString());
+                keepHistoryIn(setAside(List.of(folder), fault.toString()));
             }
         }
         return Position.NONE;
+    }
+
+    /** Shared files are deleted once no checkpoint names them, and what is set aside may be all that is left of a cell. */
+    private void keepHistoryIn(Path folder) throws IOException {
+        Path kept = folder.resolve(DataFolder.HISTORY);
+        if (Files.exists(data.history()) && !Files.exists(kept)) {
+            Folders.link(Folders.list(data.history()), kept);
+        }
     }
 
     /** The log that the checkpoint covers is only of use to followers, so damage there costs no record. */
@@ -147,11 +176,12 @@ public final class Inspection {
         return segments.stream().skip(from).map(Segment::file).toList();
     }
 
-    private void setAside(List<Path> paths, String why) throws IOException {
+    private Path setAside(List<Path> paths, String why) throws IOException {
         Path folder = unseal(why);
         for (Path path : paths) {
             Files.move(path, folder.resolve(path.getFileName()));
         }
+        return folder;
     }
 
     /** Returns the folder for what is damaged. */

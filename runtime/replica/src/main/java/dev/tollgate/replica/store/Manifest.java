@@ -3,6 +3,7 @@ package dev.tollgate.replica.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -23,8 +24,21 @@ public record Manifest(Map<String, Checksum> files) {
         return Files.exists(file) ? Checksum.of(file) : null;
     }
 
+    /** Leaves out the segments. The last release would take their absence from the folder for damage, and set it aside. */
     public void write(Path folder) throws IOException {
-        CheckedFile.write(folder.resolve(FILE), this);
+        Map<String, Checksum> own = new TreeMap<>(files);
+        own.keySet().removeIf(SegmentList::vouchesFor);
+        CheckedFile.write(folder.resolve(FILE), new Manifest(own));
+    }
+
+    Manifest with(@Nullable SegmentList list) {
+        if (list == null) {
+            return this;
+        }
+        Map<String, Checksum> all = new HashMap<>(files);
+        list.sealed().forEach(file -> all.put(file.name(), file.checksum()));
+        all.put(SegmentList.OPEN_SEGMENT, list.open().checksum());
+        return new Manifest(all);
     }
 
     /** That of the next checkpoint. A table keeps its first checksum, so that later damage is never blessed. */
@@ -32,6 +46,9 @@ public record Manifest(Map<String, Checksum> files) {
         Map<String, Checksum> next = new TreeMap<>();
         for (Path file : Folders.list(folder)) {
             String name = file.getFileName().toString();
+            if (SegmentList.vouchesFor(name)) {
+                continue;
+            }
             if (Checkpoint.isTable(file) && files.containsKey(name)) {
                 next.put(name, files.get(name));
             } else if (!Checkpoint.isTable(file) || EventTables.blocksAreIntact(file)) {
@@ -43,7 +60,8 @@ public record Manifest(Map<String, Checksum> files) {
 
     public void verify(Path file) throws IOException {
         Checksum written = files.get(file.getFileName().toString());
-        if (written != null && !written.equals(Checksum.of(file))) {
+        if (written != null
+                && !written.equals(Checksum.of(file, Checkpoint.grows(file) ? written.bytes() : Long.MAX_VALUE))) {
             throw new DamagedFileException(file, "its checksum has changed");
         }
         if (written == null && Checkpoint.isTable(file) && !EventTables.blocksAreIntact(file)) {

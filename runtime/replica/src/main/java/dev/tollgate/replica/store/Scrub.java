@@ -64,7 +64,7 @@ public final class Scrub {
     /** False if the checkpoint has been dropped, which is done by a rename of its whole folder. */
     private static boolean verify(Checkpoint checkpoint, String name) throws IOException {
         try {
-            checkpoint.manifest().verify(checkpoint.folder().resolve(name));
+            checkpoint.manifest().verify(checkpoint.path(name));
             return true;
         } catch (IOException fault) {
             if (Files.exists(checkpoint.folder())) {

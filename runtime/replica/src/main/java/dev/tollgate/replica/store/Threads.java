@@ -1,11 +1,33 @@
 package dev.tollgate.replica.store;
 
+<<<<<<< HEAD
 import dev.tollgate.transport.Errors;
+||||||| constructed merge base
+=======
+import java.util.concurrent.ExecutorService;
+>>>>>>> 55539368
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 
 /** Names a replica's threads. None of them keeps the process alive. */
 public final class Threads {
     private Threads() {}
+
+    /** Waits for the tasks that it has, even if interrupted, since the caller goes on to free what they use. */
+    static void finish(ExecutorService executor) {
+        executor.shutdown();
+        boolean interrupted = false;
+        while (!executor.isTerminated()) {
+            try {
+                boolean unused = executor.awaitTermination(1, TimeUnit.MINUTES);
+            } catch (InterruptedException stop) {
+                interrupted = true;
+            }
+        }
+        if (interrupted) {
+            Thread.currentThread().interrupt();
+        }
+    }
 
     public static ThreadFactory named(String name) {
         return task -> {

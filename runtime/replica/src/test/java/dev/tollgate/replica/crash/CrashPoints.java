@@ -37,6 +37,8 @@ final class CrashPoints {
 
     private static final Scene RESTART = new Scene(Procedure.RESTART, Victim.FOUNDER, Start.CURRENT);
     private static final Scene LATE_VOLUME = new Scene(Procedure.LATE_VOLUME, Victim.FOUNDER, Start.EMPTY);
+    private static final Scene MIGRATION = new Scene(Procedure.MIGRATION, Victim.FOUNDER, Start.CURRENT);
+    private static final Scene SEGMENTS = new Scene(Procedure.SEGMENTS, Victim.FOUNDER, Start.CURRENT);
     private static final String LOG_SYNC = "sync /raft/GROUP/current/log_inprogress_N";
 
     private static final List<Plant> PLANTS = List.of(
@@ -44,7 +46,11 @@ final class CrashPoints {
                 trial.outlivesItsDisks = true;
             }),
             new Plant("lost its seal", new CrashPoint(RESTART, Crash.POWER_LOSS, LOG_SYNC, 3), ignoring("seal-")),
-            new Plant("forgot", new CrashPoint(RESTART, Crash.POWER_LOSS, LOG_SYNC, 3), ignoring("starts")));
+            new Plant("forgot", new CrashPoint(RESTART, Crash.POWER_LOSS, LOG_SYNC, 3), ignoring("starts")),
+            new Plant(
+                    "lost its seal",
+                    new CrashPoint(SEGMENTS, Crash.POWER_LOSS, "sync /raft/GROUP/sm", 3),
+                    ignoring("^history$")));
 
     /** A cell under load keeps about two cores busy, and one that is starved elects no leader in time. */
     private static final int JOBS = Math.max(1, Math.min(8, Runtime.getRuntime().availableProcessors() / 2));
@@ -97,11 +103,19 @@ final class CrashPoints {
     /** The first write of each kind to the seal and the roster, and one point in each of a few other scenes. */
     private List<CrashPoint> sample() throws InterruptedException, ExecutionException {
         List<Scene> others = new ArrayList<>(Scene.all());
-        others.removeAll(List.of(RESTART, LATE_VOLUME));
+        others.removeAll(List.of(RESTART, LATE_VOLUME, SEGMENTS, MIGRATION));
+        others.removeIf(scene -> scene.procedure() == Procedure.ARCHIVING);
         Collections.shuffle(others, random);
         List<Scene> scenes = new ArrayList<>(others.subList(0, OTHER_SCENES_IN_A_SAMPLE));
         scenes.addAll(List.of(RESTART, LATE_VOLUME));
+<<<<<<< HEAD
         List<CrashPoint> points = new ArrayList<>(List.of(ALWAYS_SAMPLED, HALF_SEALED));
+||||||| constructed merge base
+        List<CrashPoint> points = new ArrayList<>(List.of(ALWAYS_SAMPLED));
+=======
+        List<CrashPoint> points = new ArrayList<>(List.of(ALWAYS_SAMPLED));
+        points.add(new CrashPoint(MIGRATION, Crash.BLACKOUT, "sync /raft/GROUP/history", 1));
+>>>>>>> 55539368
         // With no fault planted, these show that the writes before them were durable.
         PLANTS.stream().map(Plant::point).distinct().forEach(points::add);
         for (List<CrashPoint> found : find(scenes)) {

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Crashes real replicas between durable steps. docs/storage.md says how to try them all. It needs gcc. */
+/** Crashes real replicas between durable steps. journal/crash-points.md says how to try them all. It needs gcc. */
 @EnabledOnOs(OS.LINUX)
 class CrashPointsTest {
     @TempDir

@@ -1,6 +1,8 @@
 package dev.tollgate.replica.crash;
 
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replica.TestCell;
+import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
@@ -10,9 +12,12 @@ import dev.tollgate.replica.store.Position;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** A procedure, the replica that crashes during it, and the disk on which that replica began. */
@@ -22,6 +27,12 @@ record Scene(Procedure procedure, Victim victim, Start start) {
         RESTART,
         /** It starts on an empty folder, and after the crash on the sealed one that it had left. */
         LATE_VOLUME,
+        /** It seals segments, and merges runs of the index until a checkpoint has deleted the merged ones. */
+        SEGMENTS,
+        /** The feature level rises to 3, and the history's tables become segments. */
+        MIGRATION,
+        /** It drops archived segments and their IDs, until a checkpoint has deleted one. */
+        ARCHIVING,
         GROWTH,
         CHECKPOINT,
         REFILL,
@@ -66,6 +77,9 @@ record Scene(Procedure procedure, Victim victim, Start start) {
         all.add(new Scene(Procedure.FOUNDING, Victim.FOUNDER, Start.EMPTY));
         all.add(new Scene(Procedure.RESTART, Victim.FOUNDER, Start.CURRENT));
         all.add(new Scene(Procedure.LATE_VOLUME, Victim.FOUNDER, Start.EMPTY));
+        all.add(new Scene(Procedure.SEGMENTS, Victim.FOUNDER, Start.CURRENT));
+        all.add(new Scene(Procedure.MIGRATION, Victim.FOUNDER, Start.CURRENT));
+        all.add(new Scene(Procedure.ARCHIVING, Victim.FOUNDER, Start.CURRENT));
         all.add(new Scene(Procedure.GROWTH, Victim.LEADER, Start.CURRENT));
         all.add(new Scene(Procedure.GROWTH, Victim.FOURTH, Start.EMPTY));
         all.add(new Scene(Procedure.GROWTH, Victim.FIFTH, Start.EMPTY));
@@ -82,6 +96,13 @@ record Scene(Procedure procedure, Victim victim, Start start) {
         return procedure.compareTo(Procedure.GROWTH) < 0 ? 3 : 5;
     }
 
+    /** A merge takes six checkpoints. */
+    RaftTuning tuning() {
+        return procedure == Procedure.SEGMENTS || procedure == Procedure.MIGRATION || procedure == Procedure.ARCHIVING
+                ? new RaftTuning(6000, 1, Duration.ofHours(1), 4000).withHistorySegmentBytes(600)
+                : TestCell.SMALL;
+    }
+
     /** Takes a new cell to the brink of the procedure. {@code shelf} is for its old disks. */
     Staged stage(TestCell cell, Path shelf) throws IOException {
         if (procedure == Procedure.FOUNDING) {
@@ -90,9 +111,18 @@ record Scene(Procedure procedure, Victim victim, Start start) {
             }
             return new Staged(victim == Victim.LEADER ? 0 : FOUNDER, () -> cell.start(0, 1, 2), () -> true);
         }
+        if (procedure == Procedure.MIGRATION) {
+            return stageMigration(cell);
+        }
+        if (procedure == Procedure.ARCHIVING) {
+            return stageArchiving(cell, shelf);
+        }
         cell.foundedWith(3).start(0, 1, 2);
         cell.admit("founded", 5);
         cell.awaitAgreement();
+        if (procedure == Procedure.SEGMENTS) {
+            return new Staged(FOUNDER, () -> {}, deletesARun(cell));
+        }
         if (size() == 3) {
             cell.stop(FOUNDER);
             if (procedure == Procedure.LATE_VOLUME) {
@@ -107,6 +137,43 @@ record Scene(Procedure procedure, Victim victim, Start start) {
             shelve(cell, shelf);
         }
         return procedure == Procedure.GROWTH ? stageGrowth(cell, shelf) : stageInGrownCell(cell, shelf);
+    }
+
+    private static Staged stageMigration(TestCell cell) throws IOException {
+        cell.foundedAt(FeatureLevel.TWO).start(0, 1, 2);
+        cell.admitUntilPurged(FOUNDER, 0);
+        cell.awaitAgreement();
+        return new Staged(FOUNDER, () -> {}, () -> {
+            cell.raiseFeatureLevel();
+            return cell.hasMigrated(FOUNDER);
+        });
+    }
+
+    /** The store is down until the procedure begins. */
+    private static Staged stageArchiving(TestCell cell, Path store) throws IOException {
+        cell.archivingIn(store);
+        Files.delete(store);
+        cell.start(0, 1, 2);
+        cell.admit("old", 12);
+        cell.settle("old", 12);
+        cell.awaitAgreement();
+        Path history = DataFolder.existing(cell.folder(FOUNDER)).history();
+        return new Staged(
+                FOUNDER,
+                () -> Files.createDirectory(store),
+                () -> cell.get(FOUNDER).historySize().archivedIds() == 12
+                        && Folders.list(history).stream()
+                                .noneMatch(file -> file.getFileName().toString().matches("1-.*events")));
+    }
+
+    private static Check deletesARun(TestCell cell) throws IOException {
+        Path history = DataFolder.existing(cell.folder(FOUNDER)).history();
+        Set<Path> seen = new HashSet<>();
+        return () -> {
+            List<Path> now = Folders.list(history);
+            seen.addAll(now);
+            return seen.size() > now.size();
+        };
     }
 
     private Staged stageGrowth(TestCell cell, Path shelf) throws IOException {

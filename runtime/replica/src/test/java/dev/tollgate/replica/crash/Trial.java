@@ -1,7 +1,10 @@
 package dev.tollgate.replica.crash;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Decided;
 import dev.tollgate.model.Decision;
 import dev.tollgate.replica.Replica;
 import dev.tollgate.replica.Samples;
@@ -71,7 +74,7 @@ final class Trial implements DurableSteps.Watcher, AutoCloseable {
         this.scene = scene;
         this.steps = steps;
         this.root = Files.createDirectories(root);
-        cell = new TestCell(root.resolve("cell"), scene.size(), TestCell.SMALL, 0);
+        cell = new TestCell(root.resolve("cell"), scene.size(), scene.tuning(), 0);
         steps.watch(root, this);
     }
 
@@ -109,6 +112,7 @@ final class Trial implements DurableSteps.Watcher, AutoCloseable {
         folders.assertNoneFailed();
         cell.awaitAgreement();
         cell.assertKeeps(acknowledged);
+        assertVictimKnowsAll();
         folders.assertNoneFailed();
         if (hasLeftItsVolume) {
             folders.assertWasUnsealed(cell.folder(victim));
@@ -116,6 +120,21 @@ final class Trial implements DurableSteps.Watcher, AutoCloseable {
         acknowledged.addAll(Cuts.tryAll(cell, scene.size(), victim));
         cell.assertKeeps(acknowledged);
         return true;
+    }
+
+    /** Only the leader answers clients, so nothing else reads a follower's index. */
+    private void assertVictimKnowsAll() {
+        for (Decision made : acknowledged) {
+            TestCell.awaitTrue(() -> {
+                try {
+                    Decided found = cell.get(victim).find(made.id());
+                    assertThat(found == null ? null : found.decision()).isEqualTo(made);
+                    return true;
+                } catch (IllegalStateException installing) {
+                    return false;
+                }
+            });
+        }
     }
 
     /** True if the folder that the volume replaces holds records. */

@@ -183,6 +183,9 @@ class AppendGateTest {
         log.standNow();
         Future<RequestVoteReplyProto> vote;
         try (Socket unused = silentPeers.accept()) {
+            while (!isWaitingForVotes()) {
+                Thread.sleep(5);
+            }
             inBackground(() -> append(2, 1, 6, 6));
             while (!log.division().getInfo().isFollower()) {
                 Thread.sleep(5);
@@ -193,6 +196,14 @@ class AppendGateTest {
 
         assertThat(vote.get().getServerReply().getSuccess()).isFalse();
         log.awaitAppends();
+    }
+
+    /** Only an election that waits already holds up the append. One that has not yet begun to wait ends at once. */
+    private static boolean isWaitingForVotes() {
+        return Thread.getAllStackTraces().values().stream()
+                .map(stack ->
+                        Stream.of(stack).map(StackTraceElement::getMethodName).toList())
+                .anyMatch(methods -> methods.contains("waitForResults") && methods.contains("poll"));
     }
 
     @Test

@@ -2,9 +2,9 @@ package dev.tollgate.replica.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
+import dev.tollgate.replica.store.EncodedBatch;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -16,15 +16,19 @@ class ProposalTest {
         return new Batch(7, seq, 0, Collections.nCopies(3500, new Entry.Read("x".repeat(1000))));
     }
 
+    private static List<Proposal> pieces(Batch batch) {
+        return Proposal.of(EncodedBatch.packed(batch));
+    }
+
     @Test
     void piecesJoinAgainAfterABatchThatWasNeverFinished() {
         Proposal.Joiner joiner = new Proposal.Joiner();
-        assertThat(joiner.add(Proposal.of(large(1)).get(0).content())).isNull();
+        assertThat(joiner.add(pieces(large(1)).get(0).content())).isNull();
         List<Batch> joined = Stream.of(large(2), Batch.opening(8, 0))
-                .flatMap(batch -> Proposal.of(batch).stream())
+                .flatMap(batch -> pieces(batch).stream())
                 .map(piece -> joiner.add(piece.content()))
                 .filter(Objects::nonNull)
-                .map(bytes -> Binary.decode(bytes.toByteArray(), Batch.class))
+                .map(bytes -> EncodedBatch.read(bytes.toByteArray()).batch())
                 .toList();
         assertThat(joined).containsExactly(large(2), Batch.opening(8, 0));
     }
@@ -32,7 +36,7 @@ class ProposalTest {
     @Test
     void nothingFollowsAGap() {
         List<Proposal> log = Stream.of(Batch.opening(7, 0), large(1), large(2))
-                .flatMap(batch -> Proposal.of(batch).stream())
+                .flatMap(batch -> pieces(batch).stream())
                 .toList();
         assertThat(log).hasSize(9);
         for (int earlier = 0; earlier < log.size(); earlier++) {
@@ -40,6 +44,6 @@ class ProposalTest {
                 assertThat(log.get(later).follows(log.get(earlier))).isEqualTo(later == earlier + 1);
             }
         }
-        assertThat(log.get(1).follows(Proposal.of(Batch.opening(8, 0)).get(0))).isFalse();
+        assertThat(log.get(1).follows(pieces(Batch.opening(8, 0)).get(0))).isFalse();
     }
 }

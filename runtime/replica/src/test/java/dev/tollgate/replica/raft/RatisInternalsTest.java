@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BooleanSupplier;
@@ -42,7 +43,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * What Ratis does without promising to, and this package leans on. docs/ratis.md has the whole list. Here a bare server
+ * What Ratis does without promising to, and this package leans on. package-info has the whole list. Here a bare server
  * "a" has two peers that never answer.
  */
 @Timeout(60)
@@ -138,7 +139,7 @@ class RatisInternalsTest {
     void butNotWhileItsElectionsArePaused() throws Exception {
         start(TimeDuration.ONE_SECOND);
         follow(1, "b", "c", "d");
-        new Growth(log, null).guardNonVoter(new Members("a", Map.of(), "a"), false);
+        new Growth(log, null).guardNonVoter(alone(), false);
 
         await(() -> log.division().getInfo().isCandidate());
         Thread.sleep(500);
@@ -150,7 +151,7 @@ class RatisInternalsTest {
     void oneWhoseTimerFiredDuringThePauseIsAFollowerAfterIt() throws Exception {
         start(TimeDuration.ONE_SECOND);
         Growth growth = new Growth(log, null);
-        Members members = new Members("a", Map.of(), "a");
+        Members members = alone();
         growth.guardNonVoter(members, true);
         follow(1, "a", "b", "c");
         await(() -> log.division().getInfo().isCandidate());
@@ -158,6 +159,10 @@ class RatisInternalsTest {
         growth.guardNonVoter(members, false);
 
         assertThat(log.division().getInfo().isFollower()).isTrue();
+    }
+
+    private static Members alone() {
+        return new Members("a", Map.of(), List.of("a"), Map.of(), Set.of(), Duration.ZERO);
     }
 
     @Test

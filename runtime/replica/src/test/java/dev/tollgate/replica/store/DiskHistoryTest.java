@@ -38,16 +38,34 @@ class DiskHistoryTest {
 
     /** IDs are looked up while they are unwritten, being written, written and restored from a checkpoint. */
     @Property(tries = 10, seed = "1")
-    void agreesWithTheHistoryOnTheHeap(@ForAll long seed) throws IOException {
+    void tablesAgreeWithTheHistoryOnTheHeap(@ForAll long seed) throws IOException {
+        agree(seed, Integer.MAX_VALUE);
+    }
+
+    @Property(tries = 10, seed = "1")
+    void segmentsAgreeWithTheHistoryOnTheHeap(@ForAll long seed) throws IOException {
+        agree(seed, 0);
+    }
+
+    @Property(tries = 20, seed = "1")
+    void aHistoryThatIsBeingMigratedAgreesWithTheOneOnTheHeap(@ForAll long seed) throws IOException {
+        agree(seed, 50 + new Random(seed).nextInt(500));
+    }
+
+    private static void agree(long seed, int eventsInTables) throws IOException {
         Random random = new Random(seed);
         DataFolder data = new DataFolder(Files.createTempDirectory("history"), Identity.of(LEDGER.charter(), "eu"));
         Checkpoints checkpoints = new Checkpoints(data);
         MemoryHistory expected = new MemoryHistory();
         for (int start = 1; start <= 3; start++) {
-            try (DiskHistory history =
-                    new DiskHistory(data.scratch().resolve("history"), checkpoints.latest(), DiskHistoryTest::fail)) {
-                assertThat(history.events(0, 10_000)).isEqualTo(expected.events());
+            try (DiskHistory history = new DiskHistory(
+                    data.scratch().resolve("history"), checkpoints.latest(), 1000, DiskHistoryTest::fail)) {
+                assertThat(eventsInTables == Integer.MAX_VALUE ? history.events(0, 10_000) : Histories.all(history))
+                        .isEqualTo(expected.events());
                 for (int step = 0; step < 400; step++) {
+                    if (expected.events().size() >= eventsInTables) {
+                        history.useSegments(Histories.OWNER);
+                    }
                     String id = "q" + random.nextInt(400);
                     history.expect("q" + random.nextInt(400));
                     assertThat(history.find(id)).isEqualTo(expected.find(id));

@@ -34,6 +34,7 @@ public final class HistoryBenchmark {
         long decisions = Long.parseLong(arguments[1]) * 1_000_000;
         Path folder = data.scratch().resolve("history");
         try (DiskHistory history = new DiskHistory(folder, null, Throwable::printStackTrace)) {
+            history.useSegments(Histories.OWNER);
             fill(history, decisions, at -> history.checkpoint(checkpoints, new Position(1, at), ledger));
         }
         long start = System.nanoTime();

@@ -3,9 +3,6 @@ package dev.tollgate.replica.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.tollgate.formats.Binary;
-import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.Samples;
 import java.io.IOException;
@@ -25,8 +22,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class InspectionTest {
-    private static final Snapshot FOUNDING = Snapshot.founding(Samples.charter(3), 0);
-
     private DataFolder data;
     private Seal seal;
     private Checkpoints checkpoints;
@@ -186,15 +181,9 @@ class InspectionTest {
                 history.append(new Event.Admit(seq, Instant.EPOCH, id, Samples.query(id), Samples.admission(id)));
             }
             history.endBatch();
-            return history.checkpoint(checkpoints, new Position(1, index), ledgerAt(lastSeq))
+            return history.checkpoint(checkpoints, new Position(1, index), Histories.ledgerAt(lastSeq))
                     .join();
         }
-    }
-
-    private static Snapshot ledgerAt(long lastSeq) {
-        ObjectNode ledger = Binary.decode(Binary.encode(FOUNDING), ObjectNode.class);
-        ((ObjectNode) ledger.get("tally")).put("events", lastSeq);
-        return Binary.decode(Binary.encode(ledger), Snapshot.class);
     }
 
     private static Path tableList(Checkpoint checkpoint) {

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One batch. Its ops run side by side, but an op waits for the one before it that names the same ID. */
@@ -19,14 +20,14 @@ final class BatchRequest {
     private final HttpExchange exchange;
     private final QueryEndpoints queries;
     private final Deadline deadline;
-    private final List<byte[]> entries;
+    private final List<Supplier<Op>> entries;
     private final BatchResults results;
 
     BatchRequest(HttpExchange exchange, QueryEndpoints queries) {
         this.exchange = exchange;
         this.queries = queries;
         deadline = exchange.deadline();
-        entries = JsonList.split(exchange.body(), "ops", Limits.BATCH_OPS);
+        entries = entriesOf(exchange.body());
         if (entries.size() > Limits.BATCH_OPS) {
             throw new HttpRefusal(413, "ops", "has more than " + Limits.BATCH_OPS + " entries. Split the batch.");
         }
@@ -36,10 +37,10 @@ final class BatchRequest {
 
     void start() {
         List<Step> firsts = new ArrayList<>();
-        Map<String, Step> lastById = new HashMap<>();
+        Map<String, Step> lastById = new HashMap<>(2 * entries.size());
         for (int index = 0; index < entries.size(); index++) {
             try {
-                Step step = new Step(index, parse(entries.get(index)));
+                Step step = new Step(index, entries.get(index).get());
                 Step before = lastById.put(step.op.id(), step);
                 if (before == null) {
                     firsts.add(step);
@@ -53,6 +54,18 @@ final class BatchRequest {
         entries.clear();
         firsts.forEach(this::run);
         results.flushSoon();
+    }
+
+    /** Each gives its op, or throws its own fault. No entry of a short body can be too long. */
+    private static List<Supplier<Op>> entriesOf(byte[] body) {
+        List<Supplier<Op>> entries = new ArrayList<>();
+        List<Op> sound = body.length <= Limits.QUERY_BYTES ? JsonList.parseIfSound(body, "ops", Op.class) : null;
+        if (sound != null) {
+            sound.forEach(op -> entries.add(() -> op));
+        } else {
+            JsonList.split(body, "ops", Limits.BATCH_OPS).forEach(entry -> entries.add(() -> parse(entry)));
+        }
+        return entries;
     }
 
     private static Op parse(byte[] entry) {

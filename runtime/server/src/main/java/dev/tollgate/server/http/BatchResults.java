@@ -1,6 +1,7 @@
 package dev.tollgate.server.http;
 
 import dev.tollgate.formats.Json;
+import dev.tollgate.formats.JsonWriter;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +20,10 @@ final class BatchResults {
 
     private static final String LINES = "application/x-ndjson";
 
+    private static final byte[] INDEX = JsonWriter.literal("'index':");
+    private static final byte[] OK = JsonWriter.literal("'status':200,'body':");
+
+    private final JsonWriter json = new JsonWriter();
     private final RequestContext context;
     private final boolean streamed;
     private final List<byte[]> results = new ArrayList<>();
@@ -79,8 +84,15 @@ final class BatchResults {
     }
 
     private byte[] encode(int index, Response response) {
-        return Json.bytes(
-                new Result(streamed ? index : null, response.status(), response.retryAfterS(), response.body()));
+        Result result = new Result(streamed ? index : null, response.status(), response.retryAfterS(), response.body());
+        if (result.status != 200) {
+            return Json.bytes(result);
+        }
+        json.raw('{');
+        if (result.index != null) {
+            json.raw(INDEX).whole(result.index).raw(',');
+        }
+        return json.raw(OK).value(result.body).raw('}').take();
     }
 
     private Buffer joined(String start, String separator, String end) {

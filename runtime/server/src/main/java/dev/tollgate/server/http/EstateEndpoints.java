@@ -5,8 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Documents;
-import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.model.Amendment;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
@@ -47,7 +48,8 @@ final class EstateEndpoints {
 
     List<Endpoint> endpoints() {
         return List.of(
-                new Endpoint("GET", "/v1/capacity", Authenticator.Access.ANY_TOKEN, 0, this::capacity),
+                new Endpoint("GET", "/v1/capacity", Authenticator.Access.ANY_TOKEN, 0, this::capacity)
+                        .taking("kind", "site", "tenant", "quotas", "limit", "cursor"),
                 new Endpoint("GET", "/v1/events", Authenticator.Access.EVENTS, 0, this::events)
                         .taking("cell", "after", "limit"),
                 new Endpoint("GET", "/v1/usage", Authenticator.Access.EVENTS, 0, this::usage)
@@ -60,7 +62,9 @@ final class EstateEndpoints {
     }
 
     private void capacity(HttpExchange exchange) {
-        exchange.respondWith(cluster.capacity(), Response::ok);
+        CapacityFilter filter = CapacityFilter.of(exchange);
+        exchange.respondWith(
+                cluster.capacity().thenApplyAsync(view -> filter.apply(view, cluster.estate())), Response::ok);
     }
 
     private void events(HttpExchange exchange) {
@@ -77,18 +81,38 @@ final class EstateEndpoints {
     private void usage(HttpExchange exchange) {
 
         Instant from = time(exchange, "from", Instant.EPOCH);
+<<<<<<< HEAD
         Instant to = checkAfter(from, time(exchange, "to", Instant.MAX));
         List<Grouping> by = Stream.of(
+||||||| constructed merge base
+        Instant to = Collections.min(List.of(time(exchange, "to", Instant.MAX), Instant.now()));
+        if (!from.isBefore(to)) {
+            throw new InvalidInputException("from", "is not before " + to + ". Start earlier.");
+        }
+        List<Grouping> by = Stream.of(
+=======
+        Instant to = Collections.min(List.of(time(exchange, "to", Instant.MAX), Instant.now()));
+        if (!from.isBefore(to)) {
+            throw new InvalidInputException("from", "is not before " + to + ". Start earlier.");
+        }
+        List<Breakdown> by = Stream.of(
+>>>>>>> 55539368
                         requireNonNullElse(exchange.text("by"), "tenant").split(",", -1))
-                .map(Grouping::named)
+                .map(Breakdown::named)
                 .distinct()
                 .toList();
+        String labelKey = Breakdown.labelKeyOf(by);
+        if (labelKey != null) {
+            Capability.LABEL_USAGE.requireFor(
+                    "by=label", cluster.estate().charter().featureLevel());
+        }
         int limit = (int) Math.min(exchange.count("limit", Limits.PAGE_USAGE_ROWS), Limits.PAGE_USAGE_ROWS);
         if (limit == 0) {
             throw new InvalidInputException("limit", "is 0. Give 1 or more.");
         }
         String cursor = exchange.text("cursor");
         boolean paged = cursor != null || exchange.text("limit") != null;
+<<<<<<< HEAD
         Deadline deadline = exchange.deadline();
         respondFromCell(
                 exchange,
@@ -109,6 +133,17 @@ final class EstateEndpoints {
             throw new InvalidInputException("from", "is not before " + to + ". Start earlier.");
         }
         return to;
+||||||| constructed merge base
+        var range = new Envelope.EventRange(0, 0, new UsageRange(from, to, by, paged ? limit : 0, cursor));
+        read(exchange, range);
+=======
+        var range = new Envelope.EventRange(
+                0,
+                0,
+                new UsageRange(
+                        from, to, by.stream().map(Breakdown::grouping).toList(), paged ? limit : 0, cursor, labelKey));
+        read(exchange, range);
+>>>>>>> 55539368
     }
 
     /** A name that this node has not heard of may be a new cell's. */
@@ -188,7 +223,9 @@ final class EstateEndpoints {
             return onceSpread(synced, deadline);
         }
         base.require(config.version());
-        return cluster.askFirstCell(new Request.Amend(edited, config.version()), deadline)
+        return new NewParents(config.topology(), edited)
+                .check(cluster, synced, deadline)
+                .thenCompose(allowed -> cluster.askFirstCell(new Request.Amend(edited, config.version()), deadline))
                 .thenCompose(answer -> answer instanceof Answer.Invalid
                         ? explain(answer, config.version(), edited, deadline)
                         : answer instanceof Answer.Synced made

@@ -85,16 +85,26 @@ record HttpExchange(
     }
 
     Deadline deadline() {
-        String text = text("timeout_s");
+        Double given = seconds("timeout_s");
+        double seconds = given == null ? Limits.DEFAULT_TIMEOUT_S : given;
+        return Deadline.after(Math.round(1000 * Math.min(seconds, Limits.LONGEST_TIMEOUT_S)), visit::hungUp);
+    }
+
+    @Nullable
+    Double seconds(String name) {
+        String text = text(name);
+        if (text == null) {
+            return null;
+        }
         double seconds;
         try {
-            seconds = text == null ? Limits.DEFAULT_TIMEOUT_S : Double.parseDouble(text);
+            seconds = Double.parseDouble(text);
         } catch (NumberFormatException notNumber) {
             seconds = -1;
         }
         if (seconds < 0 || !Double.isFinite(seconds)) {
-            throw new InvalidInputException("timeout_s", "has the wrong form. Give seconds, 0 or more.");
+            throw new InvalidInputException(name, "has the wrong form. Give seconds, 0 or more.");
         }
-        return Deadline.after(Math.round(1000 * Math.min(seconds, Limits.LONGEST_TIMEOUT_S)), visit::hungUp);
+        return seconds;
     }
 }

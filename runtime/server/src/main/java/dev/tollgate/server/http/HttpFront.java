@@ -3,6 +3,7 @@ package dev.tollgate.server.http;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
+import dev.tollgate.server.spare.Speeds;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.ClientConnections;
 import dev.tollgate.transport.EventLoops;
@@ -42,11 +43,12 @@ public final class HttpFront {
             NodeConfig config,
             ClusterRouter cluster,
             @Nullable LocalReplica replica,
+            Speeds speeds,
             Authenticator gate,
             Metrics metrics) {
         this.gate = gate;
         this.metrics = metrics;
-        endpoints.addAll(new QueryEndpoints(cluster, metrics).endpoints());
+        endpoints.addAll(new QueryEndpoints(cluster, speeds, metrics).endpoints());
         endpoints.addAll(new ActivityEndpoints(cluster).endpoints());
         endpoints.addAll(new EstateEndpoints(cluster).endpoints());
         endpoints.addAll(new CellEndpoints(cluster).endpoints());

@@ -20,13 +20,20 @@ final class Limits {
     /** Of each kind in {@link OpenRequests}, for a tenant that is alone. */
     static final int OPEN_OPS = 50_000;
 
+<<<<<<< HEAD
     /** Without tokens all tenants are one caller, so ordinary queries have room that wide ones cannot fill. */
     static final int TINY_BODY_BYTES = 4 << 10;
 
+||||||| constructed merge base
+=======
+    /** Bodies up to this size, an ordinary query's, have their own room. Without tokens, all tenants have one share of each. */
+    static final int TINY_BODY_BYTES = 4 << 10;
+
+>>>>>>> 55539368
     /** Bodies up to this size, which holds thousands of renewals, do not compete with larger ones for memory. */
     static final int SMALL_BODY_BYTES = 256 << 10;
 
-    /** Of large bodies at once, and as much again of small ones. A parsed body takes several times its size. */
+    /** Of large bodies at once, as much again of small ones, and half of it of tiny ones. A parsed body takes several times its size. */
     static final int OPEN_BODY_BYTES = (int)
             Math.max(LARGE_BODY_BYTES, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16));
 

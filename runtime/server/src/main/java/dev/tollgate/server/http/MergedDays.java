@@ -20,6 +20,8 @@ import java.util.stream.Stream;
 
 /** Adds up the cells' last days. */
 final class MergedDays {
+    private static final int BUSIEST = 200;
+
     private MergedDays() {}
 
     /** A tenant that the topology lists is there even if it has had no query, as far as it is {@code shown}. */
@@ -50,9 +52,23 @@ final class MergedDays {
                         .orElse(from),
                 days.stream().map(ActivityView::admitted).reduce(none, MergedDays::plus),
                 days.stream().map(ActivityView::refused).reduce(none, MergedDays::plus),
-                List.copyOf(tenants.values()),
+                estate.topology().tenants().size() > ActivityView.MOST_TENANTS_IN_FULL && tenants.size() > 1
+                        ? busiest(tenants.values())
+                        : List.copyOf(tenants.values()),
                 incidents(days),
                 missingCells);
+    }
+
+    private static List<TenantUse> busiest(Collection<TenantUse> all) {
+        return all.stream()
+                .sorted(Comparator.comparingLong((TenantUse use) ->
+                                use.refused().values().stream().reduce(0L, Long::sum))
+                        .thenComparingLong(TenantUse::millicores)
+                        .thenComparingLong(TenantUse::admitted)
+                        .reversed())
+                .limit(BUSIEST)
+                .map(TenantUse::withoutSlots)
+                .toList();
     }
 
     /** Several cells see the same cell fall silent, and that is one incident. */
@@ -106,7 +122,7 @@ final class MergedDays {
     }
 
     private static long[] plus(long[] one, long[] other) {
-        return IntStream.range(0, one.length)
+        return IntStream.range(0, Math.min(one.length, other.length))
                 .mapToLong(slot -> one[slot] + other[slot])
                 .toArray();
     }

@@ -3,6 +3,8 @@ package dev.tollgate.server.http;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.QueryRecord;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
@@ -17,10 +19,14 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.DoubleSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** What a node counts, in Prometheus' text form. */
 public final class Metrics {
@@ -40,6 +46,11 @@ public final class Metrics {
             .classicUpperBounds(0.005, 0.01, 0.025, 0.05, 0.1, 0.15, 0.2, 0.3, 0.4, 0.5, 0.75, 1, 2.5, 5, 10, 30)
             .withoutExemplars()
             .register(registry);
+
+    // Finding a series by its labels costs several times as much as counting.
+    private final Map<String, ByStatus> byPath = new ConcurrentHashMap<>();
+    private final Map<Exchange.Op, OpSeries> byOp = new ConcurrentHashMap<>();
+    private final Map<String, CounterDataPoint> byReason = new ConcurrentHashMap<>();
 
     /** The cell's figures are asked for at each scrape. */
     public Metrics(Supplier<CompletableFuture<List<MetricSnapshot>>> cellFigures) {
@@ -71,19 +82,16 @@ public final class Metrics {
     }
 
     void countRequest(String path, int status) {
-        requests.labelValues(path, Integer.toString(status)).inc();
+        cached(byPath, path, this::seriesOfPath).count(status);
     }
 
     void countOp(Exchange.Op kind, Response response, long nanos) {
-        String op = kind.name().toLowerCase(Locale.ROOT);
-        operations.labelValues(op, Integer.toString(response.status())).inc();
-        seconds.labelValues(op).observe(nanos / 1e9);
+        OpSeries series = cached(byOp, kind, this::seriesOfOp);
+        series.statuses.count(response.status());
+        series.seconds.observe(nanos / 1e9);
         if (kind == Exchange.Op.SUBMIT && response.status() == 200 && response.body() instanceof QueryRecord record) {
-            if (record.decision() instanceof Decision.Rejection rejection) {
-                decisions.labelValues("reject", rejection.reason()).inc();
-            } else {
-                decisions.labelValues("admit", "").inc();
-            }
+            String reason = record.decision() instanceof Decision.Rejection rejection ? rejection.reason() : "";
+            cached(byReason, reason, this::seriesOfReason).inc();
         }
     }
 
@@ -101,6 +109,25 @@ public final class Metrics {
         });
     }
 
+    private ByStatus seriesOfPath(String path) {
+        return new ByStatus(requests, path);
+    }
+
+    private OpSeries seriesOfOp(Exchange.Op kind) {
+        String op = kind.name().toLowerCase(Locale.ROOT);
+        return new OpSeries(new ByStatus(operations, op), seconds.labelValues(op));
+    }
+
+    private CounterDataPoint seriesOfReason(String reason) {
+        return decisions.labelValues(reason.isEmpty() ? "admit" : "reject", reason);
+    }
+
+    /** Unlike {@code computeIfAbsent}, it takes no lock for a key that is second in its bin. */
+    private static <K, V> V cached(Map<K, V> map, K key, Function<K, V> make) {
+        V known = map.get(key);
+        return known != null ? known : map.computeIfAbsent(key, make);
+    }
+
     private Counter counter(String name, String help, String... labels) {
         return Counter.builder()
                 .name(PREFIX + name)
@@ -108,5 +135,30 @@ public final class Metrics {
                 .labelNames(labels)
                 .withoutExemplars()
                 .register(registry);
+    }
+
+    private record OpSeries(ByStatus statuses, DistributionDataPoint seconds) {}
+
+    /** The series of a counter that differ only in their last label. Nearly all counts are of a 200. */
+    private static final class ByStatus {
+        private final Counter counter;
+        private final String label;
+        private volatile @Nullable CounterDataPoint ok;
+
+        ByStatus(Counter counter, String label) {
+            this.counter = counter;
+            this.label = label;
+        }
+
+        void count(int status) {
+            CounterDataPoint series = status == 200 ? ok : null;
+            if (series == null) {
+                series = counter.labelValues(label, Integer.toString(status));
+                if (status == 200) {
+                    ok = series;
+                }
+            }
+            series.inc();
+        }
     }
 }

@@ -62,6 +62,10 @@ final class NodeEndpoints {
     /** Ready means that this site's cell has just committed for this node, and that a replica here has caught up. */
     private void health(HttpExchange exchange) {
         String leader = replica == null ? null : replica.leader();
+        if (replica != null && replica.isReplaced()) {
+            throw new HttpRefusal(
+                    503, "", "This replica's cell has been restored as another. Stop it, and call other nodes.");
+        }
         String obstacle = replica == null ? null : replica.obstacle();
         if (obstacle != null) {
             throw new HttpRefusal(503, "", "This replica takes no part yet: " + obstacle);

@@ -17,11 +17,16 @@ record Op(
         String id,
         @Nullable Query query,
         @Nullable Actual actual,
-        @Nullable String holder) {
+        @Nullable String holder,
+        @Nullable Double waitedS) {
+
+    Op(Exchange.Op op, String id, @Nullable Query query, @Nullable Actual actual, @Nullable String holder) {
+        this(op, id, query, actual, holder, null);
+    }
 
     Op {
         if (op == null) {
-            throw new InvalidInputException("op", "is required. Give submit, get, renew, complete or cancel.");
+            throw new InvalidInputException("op", "is required. Give submit, get, renew, speed, complete or cancel.");
         }
         if ((op == Exchange.Op.SUBMIT) != (query != null)) {
             throw new InvalidInputException("query", "goes with the op 'submit'. Give both or neither.");
@@ -34,6 +39,12 @@ record Op(
         }
         if (holder != null) {
             Require.text("holder", holder, Query.MAX_TEXT);
+        }
+        if (waitedS != null) {
+            Require.between("waited_s", waitedS, 0, Query.MAX_FINISH_WITHIN_S);
+            if (query == null) {
+                throw new InvalidInputException("waited_s", "goes with the op 'submit'. Remove it.");
+            }
         }
         if (query != null && id != null && !id.equals(query.id())) {
             throw new InvalidInputException(
@@ -50,11 +61,17 @@ record Op(
     Request request(Caller caller, Deadline deadline) {
         caller.checkOwns(id);
         return switch (op) {
-            case SUBMIT -> new Request.Submit(caller.claim(Objects.requireNonNull(query)), deadline.remainingMs());
+            case SUBMIT ->
+                new Request.Submit(
+                        caller.claim(Objects.requireNonNull(query)),
+                        deadline.remainingMs(),
+                        null,
+                        waitedS == null ? 0 : Math.round(1000 * waitedS));
             case GET -> new Request.Get(id);
             case RENEW -> new Request.Renew(id);
             case COMPLETE -> new Request.Complete(id, actual, holder);
             case CANCEL -> new Request.Cancel(id, holder);
+            case SPEED -> new Request.Get(id, true);
         };
     }
 }

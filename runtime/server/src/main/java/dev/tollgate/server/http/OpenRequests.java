@@ -1,7 +1,7 @@
 package dev.tollgate.server.http;
 
 import dev.tollgate.admission.Request;
-import dev.tollgate.admission.requests.FairShare;
+import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;

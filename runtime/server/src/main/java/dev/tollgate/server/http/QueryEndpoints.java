@@ -4,6 +4,7 @@ import static dev.tollgate.model.Exchange.Op.CANCEL;
 import static dev.tollgate.model.Exchange.Op.COMPLETE;
 import static dev.tollgate.model.Exchange.Op.GET;
 import static dev.tollgate.model.Exchange.Op.RENEW;
+import static dev.tollgate.model.Exchange.Op.SPEED;
 import static dev.tollgate.model.Exchange.Op.SUBMIT;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,6 +18,8 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
+import dev.tollgate.server.spare.Speeds;
+import dev.tollgate.transport.Monotonic;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -40,8 +43,8 @@ final class QueryEndpoints {
         }
     }
 
-    private static final Response TOO_MANY =
-            Response.of(new Answer.Overloaded("This tenant has its share of such operations open at this node."));
+    private static final Answer TOO_MANY =
+            new Answer.Overloaded("This tenant has its share of such operations open at this node.");
 
     /** Clients take these out of a path. Those that an earlier release decided still answer, but no more are made. */
     private static final Set<String> DOT_SEGMENTS = Set.of(".", "..");
@@ -50,19 +53,23 @@ final class QueryEndpoints {
             Response.problem(400, "id", "is only dots, which a URL's path cannot carry. Add a letter or an @SITE.");
 
     private final ClusterRouter cluster;
+    private final Speeds speeds;
     private final Metrics metrics;
     private final OpenRequests open = new OpenRequests();
 
-    QueryEndpoints(ClusterRouter cluster, Metrics metrics) {
+    QueryEndpoints(ClusterRouter cluster, Speeds speeds, Metrics metrics) {
         this.cluster = cluster;
+        this.speeds = speeds;
         this.metrics = metrics;
     }
 
     List<Endpoint> endpoints() {
         return List.of(
-                endpoint("PUT", "/v1/queries/{id}", this::submit),
+                endpoint("PUT", "/v1/queries/{id}", this::submit).taking("waited_s"),
                 endpoint("GET", "/v1/queries/{id}", this::read).taking("peek"),
                 endpoint("POST", "/v1/queries/{id}/renew", exchange -> runBare(exchange, RENEW)),
+                endpoint("POST", "/v1/queries/{id}/speed", exchange -> runBare(exchange, SPEED)),
+                endpoint("GET", "/v1/queries/{id}/speed", this::showSpeed),
                 endpoint("POST", "/v1/queries/{id}/resume", this::resume),
                 endpoint("POST", "/v1/queries/{id}/complete", this::complete),
                 endpoint("POST", "/v1/queries/{id}/cancel", this::cancel),
@@ -91,6 +98,10 @@ final class QueryEndpoints {
             request = op.request(caller, deadline);
         } catch (HttpRefusal refusal) {
             counted.accept(refusal.response());
+            return;
+        }
+        if (op.op() == SPEED) {
+            askSpeed(op.id(), true, deadline, counted);
             return;
         }
         Runnable ask = () -> askHome(
@@ -124,20 +135,44 @@ final class QueryEndpoints {
     }
 
     private void askHome(String id, Request request, Deadline deadline, Consumer<Response> done) {
+        forward(id, request, deadline, answer -> done.accept(Response.of(answer)));
+    }
+
+    private void forward(String id, Request request, Deadline deadline, Consumer<Answer> done) {
         OpenRequests.Slot slot = open.tryOpen(id, request, cluster.estate());
         if (slot == null) {
             done.accept(TOO_MANY);
             return;
         }
+        long askedAt = Monotonic.micros();
         cluster.askHome(id, request, deadline, answer -> {
             slot.release();
-            done.accept(Response.of(answer));
+            speeds.overhear(request, answer, askedAt);
+            done.accept(answer);
         });
+    }
+
+    private void askSpeed(String id, boolean claims, Deadline deadline, Consumer<Response> done) {
+        speeds.serve(
+                new Speeds.Call(
+                        id,
+                        claims,
+                        deadline,
+                        speed -> done.accept(Response.ok(speed)),
+                        refusal -> done.accept(Response.of(refusal))),
+                this::forward);
+    }
+
+    private void showSpeed(HttpExchange exchange) {
+        exchange.checkNoBody();
+        String id = QueryId.check(exchange.variable());
+        exchange.caller().checkOwns(id);
+        askSpeed(id, false, exchange.deadline(), response -> exchange.visit().respond(response, false));
     }
 
     private void submit(HttpExchange exchange) {
         String id = QueryId.check(exchange.variable());
-        run(exchange, new Op(SUBMIT, id, query(exchange.body(), id), null, null));
+        run(exchange, new Op(SUBMIT, id, query(exchange.body(), id), null, null, exchange.seconds("waited_s")));
     }
 
     private void read(HttpExchange exchange) {

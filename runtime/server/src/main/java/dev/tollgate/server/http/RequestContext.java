@@ -3,6 +3,7 @@ package dev.tollgate.server.http;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.formats.Json;
+import dev.tollgate.formats.JsonWriter;
 import dev.tollgate.transport.ClientConnections;
 import dev.tollgate.transport.VertxInternals;
 import io.vertx.core.Context;
@@ -189,7 +190,9 @@ final class RequestContext {
             return;
         }
         Response response = answer.response();
-        byte[] bytes = response.body() instanceof Response.Raw raw ? raw.bytes() : Json.bytes(response.body());
+        byte[] bytes = response.body() instanceof Response.Raw raw
+                ? raw.bytes()
+                : new JsonWriter().value(response.body()).take();
         Runnable giveBack = unsent.encoded(answer, bytes.length);
         if (giveBack != null) {
             write(response, bytes, giveBack);

@@ -12,7 +12,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A status and a body, which is written as JSON unless it is {@link Raw}. */
-record Response(int status, Object body) {
+record Response(int status, Object body, int pauseS) {
+    Response(int status, Object body) {
+        this(status, body, 0);
+    }
+
     /** A body that is already in its final form. */
     record Raw(String contentType, byte[] bytes) {}
 
@@ -50,7 +54,11 @@ record Response(int status, Object body) {
     /** Set if the request was not answered, and should be sent again. */
     @Nullable
     Integer retryAfterS() {
-        return status == 429 || status == 503 ? 1 : null;
+        return status == 429 || status == 503 ? Math.max(1, pauseS) : null;
+    }
+
+    private Response withPause(int seconds) {
+        return new Response(status, body, seconds);
     }
 
     static Response ok(Object body) {
@@ -84,8 +92,13 @@ record Response(int status, Object body) {
             return problem(400, invalid.field(), invalid.problem());
         } else if (answer instanceof Answer.Gone gone) {
             return problem(410, "", gone.why());
+        } else if (answer instanceof Answer.Lost lost) {
+            return problem(410, "", lost.why());
         } else if (answer instanceof Answer.Overloaded overloaded) {
-            return problem(429, "", overloaded.why() + " Send the request again shortly.");
+            return overloaded.cellsFault()
+                    ? problem(503, "", overloaded.why() + " Send the request again later.")
+                    : problem(429, "", overloaded.why() + " Send the request again shortly.")
+                            .withPause(overloaded.pauseS());
         } else if (answer instanceof Answer.Unavailable unavailable) {
             return problem(503, "", unavailable.why() + " The outcome is unknown: send the same request again.");
         }

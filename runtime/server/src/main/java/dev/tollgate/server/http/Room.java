@@ -1,6 +1,6 @@
 package dev.tollgate.server.http;
 
-import dev.tollgate.admission.requests.FairShare;
+import dev.tollgate.admission.state.FairShare;
 import org.jspecify.annotations.Nullable;
 
 /** Memory of one kind at this node, which callers share fairly. Any thread may use it. */

@@ -26,6 +26,13 @@ final class Addressing {
     private final ToLongFunction<String> generationOfCell;
     private final Map<Mismatch, Long> dropped = new ConcurrentHashMap<>();
     private final AtomicLong warnAgainAtMs = new AtomicLong(Long.MIN_VALUE);
+<<<<<<< HEAD
+||||||| constructed merge base
+    private volatile boolean addressRequired;
+=======
+    private volatile boolean addressRequired;
+    private volatile boolean packs;
+>>>>>>> 55539368
     private volatile @Nullable LocalReplica replica;
 
     Addressing(NodeConfig self, Sightings sightings, ToLongFunction<String> generationOfCell) {
@@ -42,6 +49,19 @@ final class Addressing {
 
     /** An upgraded cluster gets its ID as its level rises, so its nodes' files have none. */
     void learn(ClusterConfig config) {
+<<<<<<< HEAD
+||||||| constructed merge base
+        if (!addressRequired && Capability.ADDRESSED_MESSAGES.isIn(config.featureLevel())) {
+            addressRequired = true;
+        }
+=======
+        if (!addressRequired && Capability.ADDRESSED_MESSAGES.isIn(config.featureLevel())) {
+            addressRequired = true;
+        }
+        if (!packs && Capability.PACKED_MESSAGES.isIn(config.featureLevel())) {
+            packs = true;
+        }
+>>>>>>> 55539368
         if (config.clusterId() != null && sightings.clusterId() == null) {
             sightings.joinCluster(config.clusterId());
         }
@@ -49,6 +69,7 @@ final class Addressing {
 
     Packet to(NodeConfig.Peer peer, Envelope envelope) {
         String cell = peer.cell();
+<<<<<<< HEAD
         Recipient recipient = peer.role() == NodeConfig.Role.REPLICA && cell != null
                 ? Recipient.replica(cluster(), peer.name(), cell, generationOfCell.applyAsLong(cell))
                 : Recipient.atSite(cluster(), peer.name(), peer.site());
@@ -59,12 +80,48 @@ final class Addressing {
                 ? local.lastCommit(gossip.cell())
                 : null;
         return new Packet(new Packet.Header(recipient, self.name(), log), envelope);
+||||||| constructed merge base
+        return new Packet(
+                peer.role() == NodeConfig.Role.REPLICA && cell != null
+                        ? Recipient.replica(cluster(), peer.name(), cell, generationOfCell.applyAsLong(cell))
+                        : Recipient.atSite(cluster(), peer.name(), peer.site()),
+                self.name(),
+                envelope);
+=======
+        return packet(
+                peer.role() == NodeConfig.Role.REPLICA && cell != null
+                        ? Recipient.replica(cluster(), peer.name(), cell, generationOfCell.applyAsLong(cell))
+                        : Recipient.atSite(cluster(), peer.name(), peer.site()),
+                envelope);
+>>>>>>> 55539368
     }
 
+<<<<<<< HEAD
     /** For a packet that was accepted. */
+||||||| constructed merge base
+    /** A node of release 0.3.0 gives no name to answer to. */
+=======
+    private Packet packet(Recipient to, Envelope envelope) {
+        return new Packet(new Packet.Header(to, self.name()), envelope, packs);
+    }
+
+    /** A node of release 0.3.0 gives no name to answer to. */
+>>>>>>> 55539368
     Packet answer(Packet asked, Envelope envelope) {
+<<<<<<< HEAD
         return new Packet(
                 Recipient.caller(cluster(), requireNonNull(asked.header()).from()), self.name(), envelope);
+||||||| constructed merge base
+        Packet.Header header = asked.header();
+        return header == null
+                ? new Packet(null, envelope)
+                : new Packet(Recipient.caller(cluster(), header.from()), self.name(), envelope);
+=======
+        Packet.Header header = asked.header();
+        return header == null
+                ? new Packet(null, envelope)
+                : packet(Recipient.caller(cluster(), header.from()), envelope);
+>>>>>>> 55539368
     }
 
     /** Tells the sender of a dropped packet to look elsewhere. Null if it could not read that, or has sent one itself. */

@@ -2,7 +2,7 @@ package dev.tollgate.server.routing;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
-import dev.tollgate.admission.requests.FairShare;
+import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.model.Footprint;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;

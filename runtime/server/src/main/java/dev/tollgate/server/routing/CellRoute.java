@@ -269,7 +269,9 @@ final class CellRoute {
         long timeoutMs = hungUp ? 0 : call.deadline.remainingMs();
         Request.Asker asker = new Request.Asker(firstAsker + call.number, hungUp);
         if (call.request instanceof Request.Submit submit) {
-            return new Request.Submit(submit.query(), timeoutMs, asker);
+            // A new leader cannot know how much of a deadline was spent at the last one.
+            long spentHereMs = submit.query().mayHaveDeadline() ? submit.timeoutMs() - call.deadline.remainingMs() : 0;
+            return new Request.Submit(submit.query(), timeoutMs, asker, submit.waitedMs() + spentHereMs);
         }
         return call.request instanceof Request.Resume resume
                 ? new Request.Resume(resume.id(), resume.holder(), timeoutMs, asker)

@@ -6,6 +6,7 @@ import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Ownership;
 import dev.tollgate.model.Query;
 import dev.tollgate.replica.SharedRound;
 import dev.tollgate.transport.Monotonic;
@@ -82,6 +83,11 @@ public final class ClusterRouter {
         });
     }
 
+    /** Takes up the founding version of a changed configuration file. */
+    public void follow(NodeConfig changed) {
+        known.foundedAnew(changed.founding());
+    }
+
     public Estate estate() {
         return known.estate();
     }
@@ -140,7 +146,8 @@ public final class ClusterRouter {
     }
 
     private void findHome(String id, Request request, Deadline deadline, Consumer<Answer> done) {
-        if (estate().knowsHomeOf(id)) {
+        // A fenced cell may have been restored since this node last heard.
+        if (estate().knowsHomeOf(id) && !(known.anyFenced() && fenced(answererOf(id)))) {
             askKnownHome(id, request, deadline, answer -> {
                 if (answer instanceof Answer.Misdirected) {
                     askAfterRefresh(id, request, deadline, done);
@@ -252,7 +259,7 @@ public final class ClusterRouter {
     private void askKnownHome(String id, Request request, Deadline deadline, Consumer<Answer> done) {
         int home;
         try {
-            home = estate().homeOf(id);
+            home = answererOf(id);
         } catch (InvalidInputException unknownSite) {
             done.accept(new Answer.Invalid(unknownSite.field(), unknownSite.problem()));
             return;
@@ -262,6 +269,11 @@ public final class ClusterRouter {
         } else {
             ask(home, request, deadline, done);
         }
+    }
+
+    private int answererOf(String id) {
+        Estate estate = estate();
+        return estate.latestGenerationOf(estate.homeOf(id));
     }
 
     private Answer gone(int cell) {
@@ -352,9 +364,17 @@ public final class ClusterRouter {
         return capacity.ask();
     }
 
-    /** A fenced cell's history can still be read if its replicas are recovered, but nobody waits long for them. */
+    /**
+     * A restored cell's history is read by its latest generation. Any other fenced cell's can be read if its replicas are
+     * recovered, but nobody waits long for them.
+     */
     public void readEvents(int cell, Envelope.EventRange range, Deadline deadline, Consumer<Envelope.Reply> done) {
-        if (fenced(cell)) {
+        Estate estate = estate();
+        Ownership.Restore restore = estate.restoreOf(cell);
+        if (restore != null) {
+            var archived = new Envelope.EventRange(range.after(), range.limit(), range.usage(), restore.history());
+            readEvents(estate.latestGenerationOf(cell), archived, deadline, done);
+        } else if (fenced(cell)) {
             switchboard.readEvents(
                     cell,
                     range,

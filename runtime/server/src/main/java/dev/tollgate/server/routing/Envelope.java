@@ -6,9 +6,11 @@ import com.fasterxml.jackson.annotation.JsonTypeName;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.server.usage.UsageRange;
+import dev.tollgate.spare.sites.SpareMessage;
 import org.jspecify.annotations.Nullable;
 
 /** What replicas and agents send each other over the mesh, each in a {@link Packet} that names its recipient. */
@@ -17,6 +19,13 @@ public sealed interface Envelope {
     /** A message between leaders and agents. */
     @JsonTypeName("Tell")
     record Tell(Message message) implements Envelope {}
+
+    /**
+     * Release 0.3.0 cannot read it. Only a query with a floor, or a leader's report of its reservations, leads to one, and
+     * neither exists without {@link dev.tollgate.model.Capability#DEADLINES}.
+     */
+    @JsonTypeName("Spare")
+    record Spare(SpareMessage message) implements Envelope {}
 
     /**
      * A client's request, on its one hop to a leader.
@@ -128,8 +137,21 @@ public sealed interface Envelope {
         }
     }
 
-    /** Up to {@code limit} events that follow {@code after}, or else the sums over a range of time. */
-    record EventRange(long after, int limit, @Nullable UsageRange usage) {
+    /**
+     * Up to {@code limit} events that follow {@code after}, or else the sums over a range of time.
+     *
+     * @param restored the history of an earlier generation, which is read in place of the cell's own
+     */
+    record EventRange(
+            long after,
+            int limit,
+            @Nullable UsageRange usage,
+            @Nullable ArchivedCell restored) {
+
+        public EventRange(long after, int limit, @Nullable UsageRange usage) {
+            this(after, limit, usage, null);
+        }
+
         public EventRange(long after, int limit) {
             this(after, limit, null);
         }

@@ -24,6 +24,14 @@ final class KnownConfig {
     KnownConfig(Switchboard switchboard, ClusterConfig founding) {
         this.switchboard = switchboard;
         estate = new Estate(founding);
+        noteRestores();
+    }
+
+    /** Once a cluster's only cell is restored, no cell that this node knows of can tell it so. Its own file does. */
+    synchronized void foundedAnew(ClusterConfig founding) {
+        if (founding.owners().restores().size() > estate.restores().size()) {
+            use(founding);
+        }
     }
 
     Estate estate() {
@@ -32,6 +40,10 @@ final class KnownConfig {
 
     List<String> fencedCells() {
         return fencedCells.stream().sorted().toList();
+    }
+
+    boolean anyFenced() {
+        return !fencedCells.isEmpty();
     }
 
     boolean fenced(int cell) {
@@ -95,6 +107,7 @@ final class KnownConfig {
     private synchronized void adopt(int from, ClusterConfig config, Estate before) {
         ClusterConfig known = estate.charter();
         boolean replaces = estate == before && hasLastWord(from) && !config.equals(known);
+<<<<<<< HEAD
         boolean wasForgotten = from >= estate.cellCount();
         if ((replaces || ((wasForgotten || config.version() > known.version()) && !fenced(from)))
                 && !disownsAnsweringCell(config)) {
@@ -103,9 +116,21 @@ final class KnownConfig {
             if (!config.topology().tenants().equals(known.topology().tenants())) {
                 switchboard.tenantsChanged();
             }
+||||||| constructed merge base
+        if (replaces || (config.version() > known.version() && !fenced(from))) {
+            switchboard.use(config);
+            estate = new Estate(config);
+            if (!config.topology().tenants().equals(known.topology().tenants())) {
+                switchboard.tenantsChanged();
+            }
+=======
+        if (replaces || (config.version() > known.version() && !fenced(from))) {
+            use(config);
+>>>>>>> 55539368
         }
     }
 
+<<<<<<< HEAD
     /** Such a configuration is from a log that has gone back, unless that cell turns out to have stopped since. */
     private boolean disownsAnsweringCell(ClusterConfig config) {
         List<Integer> lacking = answering.stream()
@@ -115,6 +140,25 @@ final class KnownConfig {
         return !lacking.isEmpty();
     }
 
+||||||| constructed merge base
+=======
+    private void use(ClusterConfig config) {
+        ClusterConfig known = estate.charter();
+        switchboard.use(config);
+        estate = new Estate(config);
+        noteRestores();
+        if (!config.topology().tenants().equals(known.topology().tenants())) {
+            switchboard.tenantsChanged();
+        }
+    }
+
+    private void noteRestores() {
+        Estate latest = estate;
+        latest.fencedByRestores()
+                .forEach(cell -> fencedCells.add(latest.cells().get(cell).name()));
+    }
+
+>>>>>>> 55539368
     private boolean hasLastWord(int cell) {
         return cell == amendingCell()
                 && !fenced(cell)

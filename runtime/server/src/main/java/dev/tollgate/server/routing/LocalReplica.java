@@ -3,16 +3,24 @@ package dev.tollgate.server.routing;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
-import dev.tollgate.ledger.usage.Usage;
+import dev.tollgate.model.ArchivedCell;
+import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.ClusterConfig;
+<<<<<<< HEAD
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
+||||||| constructed merge base
+import dev.tollgate.model.Event;
+=======
+>>>>>>> 55539368
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;
+import dev.tollgate.replica.archive.ArchiveHealth;
+import dev.tollgate.replica.raft.Duty;
 import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.store.HistorySize;
 import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
-import dev.tollgate.server.usage.UsageRange;
 import dev.tollgate.transport.NodeConfig;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +30,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What the server needs of the replica in this process. Any thread may call it, and only reading its history blocks. */
-public interface LocalReplica extends AutoCloseable {
+public interface LocalReplica extends HistoryReader, AutoCloseable {
     /** Answers exactly once, and with {@link Answer.Unavailable} if this replica does not lead. */
     void request(Request request, Consumer<Answer> reply);
 
@@ -40,9 +48,26 @@ public interface LocalReplica extends AutoCloseable {
         return false;
     }
 
-    /** Large events end the page early, so only an empty one marks the end. */
-    List<Event> events(long after, int limit);
+    /** Whether it has seen that a restore has given its cell a new generation. */
+    default boolean isReplaced() {
+        return false;
+    }
 
+    default Duty duty() {
+        return Duty.VOTER;
+    }
+
+    /** The cell's replicas and standbys as this one sees them, or none unless it leads. */
+    default List<ReplicaView> replicas() {
+        return List.of();
+    }
+
+    /** What is wrong with its disk or processor. */
+    default List<String> ailments() {
+        return List.of();
+    }
+
+<<<<<<< HEAD
     /** They only grow in number. */
     default List<DateCorrection> dateCorrections() {
         return List.of();
@@ -50,7 +75,27 @@ public interface LocalReplica extends AutoCloseable {
 
     /** The sums of its history over that time, or null if they take longer than one request should. */
     default Usage.@Nullable Page usage(UsageRange range) {
+||||||| constructed merge base
+    /** The sums of its history over that time, or null if they take longer than one request should. */
+    default Usage.@Nullable Page usage(UsageRange range) {
+=======
+    /** The history of an earlier generation of its cell. */
+    default HistoryReader restored(ArchivedCell history) {
+        throw new IllegalStateException("This replica has no archive.");
+    }
+
+    /** The events of earlier generations whose IDs it is still copying. */
+    default long unindexedRestoredEvents() {
+        return 0;
+    }
+
+    default @Nullable ArchiveHealth archiveHealth() {
+>>>>>>> 55539368
         return null;
+    }
+
+    default HistorySize historySize() {
+        return HistorySize.NONE;
     }
 
     /** Null if it keeps no leases. */

@@ -2,15 +2,19 @@ package dev.tollgate.server.routing;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
+import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
+import com.fasterxml.jackson.databind.deser.ResolvableDeserializer;
 import dev.tollgate.model.Recipient;
 import java.io.IOException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +22,11 @@ import org.jspecify.annotations.Nullable;
  * skips fields that it does not know, so on the wire the address is one more field of the envelope, the first.
  *
  * @param header null from release 0.3.0
+ * @param packed whether it may go in the form of {@link PackedPackets}
  */
 @JsonSerialize(using = Packet.Writer.class)
 @JsonDeserialize(using = Packet.Reader.class)
-public record Packet(@Nullable Header header, Envelope envelope) {
+public record Packet(@Nullable Header header, Envelope envelope, boolean packed) {
     private static final String HEADER = "header";
 
     /**
@@ -31,6 +36,10 @@ public record Packet(@Nullable Header header, Envelope envelope) {
      */
     public record Header(Recipient to, String from, Envelope.@Nullable Commit log) {}
 
+    public Packet(@Nullable Header header, Envelope envelope) {
+        this(header, envelope, false);
+    }
+
     public Packet(Recipient to, String from, Envelope envelope) {
         this(new Header(to, from, null), envelope);
     }
@@ -39,6 +48,11 @@ public record Packet(@Nullable Header header, Envelope envelope) {
         @Override
         public void serialize(Packet packet, JsonGenerator out, SerializerProvider provider) throws IOException {
             Header header = packet.header;
+            byte[] bytes = packet.packed && header != null ? PackedPackets.pack(header, packet.envelope) : null;
+            if (bytes != null) {
+                out.writeBinary(bytes);
+                return;
+            }
             provider.defaultSerializeValue(
                     packet.envelope, header == null ? out : new HeaderFirst(out, header, provider));
         }
@@ -66,16 +80,33 @@ public record Packet(@Nullable Header header, Envelope envelope) {
         }
     }
 
-    static final class Reader extends JsonDeserializer<Packet> {
+    static final class Reader extends JsonDeserializer<Packet> implements ResolvableDeserializer {
+        /** Looked up once, since Jackson finds all of an envelope's subtypes by reflection at each look-up. */
+        private @Nullable JsonDeserializer<Object> envelopes;
+
+        @Override
+        public void resolve(DeserializationContext context) throws JsonMappingException {
+            envelopes = context.findRootValueDeserializer(context.constructType(Envelope.class));
+        }
+
+        @Override
+        public boolean isCachable() {
+            return true;
+        }
+
         @Override
         public Packet deserialize(JsonParser in, DeserializationContext context) throws IOException {
+            if (in.hasToken(JsonToken.VALUE_EMBEDDED_OBJECT)) {
+                return PackedPackets.unpack(in.getBinaryValue());
+            }
             Header header = null;
             if (HEADER.equals(in.nextFieldName())) {
                 in.nextToken();
                 header = context.readValue(in, Header.class);
                 in.nextToken();
             }
-            return new Packet(header, context.readValue(in, Envelope.class));
+            return new Packet(
+                    header, (Envelope) Objects.requireNonNull(envelopes).deserialize(in, context));
         }
     }
 }

@@ -157,22 +157,35 @@ final class ReplicaHandler {
         } else {
             usage.read(
                     () -> {
-                        Usage.Page rows = replica.usage(sums);
+                        Usage.Page rows = historyOf(range).usage(sums);
                         reply(ask, rows == null ? STILL_SUMMING : synced, rows == null ? null : Json.bytes(rows), back);
                     },
                     refuse);
         }
     }
 
+<<<<<<< HEAD
     private byte[] page(Envelope.EventRange range, Instant now) {
         List<DateCorrection> corrections = replica.dateCorrections();
         Buffer page = Buffer.buffer("{\"now\":\"" + now + "\","
                 + (corrections.isEmpty() ? "" : "\"date_corrections\":" + Json.text(corrections) + ",")
                 + "\"events\":[");
+||||||| constructed merge base
+    private byte[] page(Envelope.EventRange range) {
+        Buffer page = Buffer.buffer("{\"events\":[");
+=======
+    private HistoryReader historyOf(Envelope.EventRange range) {
+        return range.restored() == null ? replica : replica.restored(range.restored());
+    }
+
+    private byte[] page(Envelope.EventRange range) {
+        HistoryReader history = historyOf(range);
+        Buffer page = Buffer.buffer("{\"events\":[");
+>>>>>>> 55539368
         int count = 0;
-        for (List<Event> events = replica.events(range.after(), range.limit());
+        for (List<Event> events = history.events(range.after(), range.limit());
                 !events.isEmpty();
-                events = replica.events(range.after() + count, range.limit() - count)) {
+                events = history.events(range.after() + count, range.limit() - count)) {
             for (Event event : events) {
                 byte[] json = Json.bytes(event);
                 if (count > 0 && page.length() + json.length + ",]}".length() > FULL_PAGE_BYTES) {

@@ -12,6 +12,8 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Recipient;
+import dev.tollgate.spare.sites.CellReservations;
+import dev.tollgate.spare.sites.SpareMessage;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.EventLoops;
@@ -26,18 +28,30 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
+<<<<<<< HEAD
 import java.util.Optional;
+||||||| constructed merge base
+import java.util.OptionalLong;
+=======
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+>>>>>>> 55539368
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Joins this process's agent or replica, and its clients' requests, to the mesh. Any thread may call it. */
 public final class Switchboard implements Agent.Network {
     private static final long SWEEP_MS = 50;
     private static final long HEAP_BYTES = Runtime.getRuntime().maxMemory();
+    private static final Logger LOG = LoggerFactory.getLogger(Switchboard.class);
 
     private final EventLoops loops;
     private final NodeConfig config;
@@ -48,14 +62,19 @@ public final class Switchboard implements Agent.Network {
 
     private final BulkyMessages unsent = new BulkyMessages(Math.max(64 << 20, HEAP_BYTES / 8));
 
+    private final RefusedIds refused = new RefusedIds(Math.min(16 << 20, HEAP_BYTES / 64));
     private final UpgradeReports reports = new UpgradeReports();
 
     private final WitnessCall witnessCall = new WitnessCall();
 
+    private final Set<String> unlistedSites = ConcurrentHashMap.newKeySet();
+
+    private final Set<String> replacedCells = ConcurrentHashMap.newKeySet();
     private volatile Peers peers;
     private volatile Runnable behind = () -> {};
     private volatile @Nullable ReplicaHandler desk;
     private volatile Consumer<Message> agent = message -> {};
+    private volatile BiConsumer<SpareMessage, Consumer<SpareMessage>> spare = (message, back) -> {};
 
     public Switchboard(EventLoops loops, NodeConfig config, @Nullable Tls tls, Sightings sightings) {
         this.loops = loops;
@@ -64,12 +83,15 @@ public final class Switchboard implements Agent.Network {
         peers = new Peers(config);
         addressing = new Addressing(config, sightings, this::generationOf);
         mesh = new Mesh<>(loops, tls, Packet.class, this::unpack);
-        useCells(config.founding().cells());
+        use(config.founding());
     }
 
     void use(ClusterConfig latest) {
         addressing.learn(latest);
         useCells(latest.cells());
+        latest.owners()
+                .restores()
+                .forEach(restore -> replacedCells.add(restore.history().cell()));
     }
 
     /** Cells are only added, unless the version that added one was lost with its author. */
@@ -155,12 +177,36 @@ public final class Switchboard implements Agent.Network {
     }
 
     /** Makes this process answer the probes for its site, each once its healthy millicores have been counted. */
+<<<<<<< HEAD
     public void serveAsAgent(Supplier<Optional<SiteHealth.Count>> health) {
         HeldProbes probes = new HeldProbes(loops.vertx(), health);
+||||||| constructed merge base
+    public void serveAsAgent(Supplier<OptionalLong> healthyMillicores) {
+        HeldProbes probes = new HeldProbes(loops.vertx(), healthyMillicores);
+=======
+    public void serveAsAgent(Supplier<OptionalLong> healthyMillicores, Consumer<CellReservations> reservations) {
+        HeldProbes probes = new HeldProbes(loops.vertx(), healthyMillicores);
+>>>>>>> 55539368
         long run = new SecureRandom().nextLong();
         Agent siteAgent = new Agent(
                 config.site(), this, () -> new ClockReading(run, Monotonic.micros(), System.currentTimeMillis()));
+<<<<<<< HEAD
         agent = message -> probes.answer(count -> siteAgent.receive(message, count.millicores(), count.workers()));
+||||||| constructed merge base
+        agent = message -> probes.answer(healthy -> siteAgent.receive(message, healthy));
+=======
+        agent = message -> {
+            if (message instanceof Message.Probe probe && probe.reservations() != null) {
+                reservations.accept(probe.reservations());
+            }
+            probes.answer(healthy -> siteAgent.receive(message, healthy));
+        };
+    }
+
+    /** Sets who gets the messages about spare, each with the way back to its sender. */
+    public void whenSpare(BiConsumer<SpareMessage, Consumer<SpareMessage>> receiver) {
+        spare = receiver;
+>>>>>>> 55539368
     }
 
     public void serveAsReplica(int cell, LocalReplica replica) {
@@ -188,20 +234,36 @@ public final class Switchboard implements Agent.Network {
     /** Answers exactly once, on any thread, by the deadline. */
     public void ask(int cell, Request request, Estate estate, Deadline deadline, Consumer<Answer> done) {
         CellRoute route = routes.get(cell);
-        Throttle throttle = route.throttle;
-        long nowMs = Monotonic.millis();
         // A query that may wait stays open for long, which says nothing about the cell's speed.
-        if (!(request instanceof Request.Submit submit
-                && estate.rulesOf(submit.query().tenant()).maxWaitS(submit.query()) == 0)) {
-            route.call(request, null, deadline, reply -> done.accept(reply.answer()));
-        } else if (throttle.enter(submit.query().tenant(), nowMs)) {
-            route.call(request, null, deadline, reply -> {
-                throttle.leave(submit.query().tenant(), reply.answer(), nowMs, Monotonic.millis());
-                done.accept(reply.answer());
-            });
+        if (request instanceof Request.Submit submit
+                && estate.rulesOf(submit.query().tenant()).maxWaitS(submit.query()) == 0) {
+            askThrottled(route, submit, deadline, done);
         } else {
-            done.accept(Answer.OVERLOADED);
+            route.call(request, null, deadline, reply -> done.accept(reply.answer()));
         }
+    }
+
+    private void askThrottled(CellRoute route, Request.Submit submit, Deadline deadline, Consumer<Answer> done) {
+        Throttle throttle = route.throttle;
+        String tenant = submit.query().tenant();
+        long nowMs = Monotonic.millis();
+        boolean retry = refused.contains(submit.id(), nowMs);
+        if (!(retry ? throttle.enterAsRetry(tenant, nowMs) : throttle.enter(tenant, nowMs))) {
+            refused.add(submit.id(), nowMs);
+            done.accept(Answer.OVERLOADED.withPause(throttle.refused(retry, nowMs)));
+            return;
+        }
+        route.call(submit, null, deadline, reply -> {
+            if (retry) {
+                throttle.leaveAsRetry(tenant, reply.answer(), nowMs, Monotonic.millis());
+            } else {
+                throttle.leave(tenant, reply.answer(), nowMs, Monotonic.millis());
+            }
+            if (Answer.OVERLOADED.equals(reply.answer())) {
+                refused.add(submit.id(), nowMs);
+            }
+            done.accept(reply.answer());
+        });
     }
 
     /** The page holds every event in the range that was committed before this call. */
@@ -221,10 +283,28 @@ public final class Switchboard implements Agent.Network {
         tellAny(peers.agentsAt(site), NodeConfig.Peer::mesh, probe);
     }
 
+    /** To each agent of the site, which this node may be. */
+    public void sendToAgents(String site, SpareMessage message) {
+        sendToOtherAgents(site, message);
+        if (config.role() == NodeConfig.Role.AGENT && site.equals(config.site())) {
+            send(config.name(), new Envelope.Spare(message));
+        } else if (peers.agentsAt(site).isEmpty() && unlistedSites.add(site)) {
+            LOG.warn(
+                    "No agent at {} is among this node's peers, so queries that use it get no spare here. Run `tollgate configure` again.",
+                    site);
+        }
+    }
+
+    public void sendToOtherAgents(String site, SpareMessage message) {
+        Envelope envelope = new Envelope.Spare(message);
+        peers.agentsAt(site).forEach(peer -> mesh.spareTo(peer.mesh()).send(addressing.to(peer, envelope)));
+    }
+
+    /** An old generation that comes back gets no echo, and so admits nothing before it has heard of its fence. */
     @Override
     public void sendToNode(String node, Message.Echo echo) {
         NodeConfig.Peer peer = peers.named(node);
-        if (peer != null) {
+        if (peer != null && (peer.cell() == null || !replacedCells.contains(peer.cell()))) {
             mesh.expressTo(peer.mesh()).send(addressing.to(peer, new Envelope.Tell(echo)));
         }
     }
@@ -329,6 +409,8 @@ public final class Switchboard implements Agent.Network {
         ReplicaHandler replica = desk;
         if (envelope instanceof Envelope.Reply reply) {
             routes.get(reply.cell()).finish(reply);
+        } else if (envelope instanceof Envelope.Spare about) {
+            spare.accept(about.message(), answer -> back.send(new Envelope.Spare(answer)));
         } else if (envelope instanceof Envelope.Declined declined) {
             routes.get(declined.cell()).declined(declined);
         } else if (envelope instanceof Envelope.Leads hint) {

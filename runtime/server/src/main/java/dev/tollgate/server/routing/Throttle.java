@@ -1,7 +1,7 @@
 package dev.tollgate.server.routing;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.admission.requests.FairShare;
+import dev.tollgate.admission.state.FairShare;
 
 /**
  * Refuses new queries at this node while a cell is behind, so that the excess costs the cell nothing, and renewals
@@ -26,6 +26,7 @@ final class Throttle {
 
     private final int[] decidedBySlot = new int[SLOTS_A_SECOND];
     private final FairShare shares = FairShare.ofTotal(Integer.MAX_VALUE);
+    private final RetryWindow retries = new RetryWindow();
     private long slot;
     private int decidedInLastSecond;
     private int open;
@@ -40,6 +41,26 @@ final class Throttle {
     private long lastBehindMs = Long.MIN_VALUE / 2;
     private long refusedAtMs = Long.MIN_VALUE / 2;
 
+    /** For a query that has had 429. If it returns true, call {@link #leaveAsRetry} with the answer. */
+    synchronized boolean enterAsRetry(String tenant, long nowMs) {
+        moveTo(nowMs);
+        if ((!retries.hasRoom(nowMs) && shares.isHeavy(tenant)) || !enter(tenant, nowMs)) {
+            return false;
+        }
+        retries.enter();
+        return true;
+    }
+
+    synchronized void leaveAsRetry(String tenant, Answer answer, long enteredMs, long nowMs) {
+        retries.leave();
+        leave(tenant, answer, enteredMs, nowMs);
+    }
+
+    /** For each query that did not enter. Returns its {@code Retry-After}. */
+    synchronized int refused(boolean again, long nowMs) {
+        return retries.refused(again, nowMs);
+    }
+
     /** If it returns true, call {@link #leave} with the answer. */
     synchronized boolean enter(String tenant, long nowMs) {
         moveTo(nowMs);
@@ -50,7 +71,13 @@ final class Throttle {
         }
         boolean full = (behind && nowMs - behindSinceMs > (queueing ? PATIENCE_WITH_A_QUEUE_MS : PATIENCE_MS))
                 || (open >= ALWAYS_OPEN && nowMs - refusedAtMs < AFTER_REFUSAL_MS);
+<<<<<<< HEAD
         if ((full && shares.isHeavy(tenant, ALWAYS_OPEN)) || !shares.tryTake(tenant, 1)) {
+||||||| constructed merge base
+        if ((full && shares.isHeavy(tenant)) || !shares.tryTake(tenant, 1)) {
+=======
+        if ((full && shares.isHeavy(tenant) && !shares.hasFewQueries(tenant)) || !shares.tryTake(tenant, 1)) {
+>>>>>>> 55539368
             return false;
         }
         open++;
@@ -61,7 +88,7 @@ final class Throttle {
         moveTo(nowMs);
         open--;
         shares.giveBack(tenant, 1);
-        if (answer instanceof Answer.Overloaded) {
+        if (answer instanceof Answer.Overloaded overloaded && !overloaded.cellsFault()) {
             refusedAtMs = nowMs;
         } else {
             decidedBySlot[Math.floorMod(slot, SLOTS_A_SECOND)]++;
@@ -74,6 +101,7 @@ final class Throttle {
         if (quickestInSlotMs == UNKNOWN) {
             return;
         }
+        retries.review(quickestInSlotMs, decidedInLastSecond);
         pathMs = open < ALWAYS_OPEN ? quickestInSlotMs : Math.min(pathMs, quickestInSlotMs);
         long toleratedMs = TOLERATED_QUEUE_MS + 2 * pathMs;
         queueing = quickestInSlotMs > toleratedMs;

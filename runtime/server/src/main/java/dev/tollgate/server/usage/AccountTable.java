@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.usage.Account;
+import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Meter;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -32,15 +34,24 @@ import org.rocksdb.WriteOptions;
  */
 final class AccountTable implements AutoCloseable {
     /** Their places are stored. */
-    private static final List<Grouping> GROUPINGS =
-            List.of(Grouping.TENANT, Grouping.SITE, Grouping.LINK, Grouping.TENANT_SITE, Grouping.TENANT_LINK);
+    private static final List<Grouping> GROUPINGS = List.of(
+            Grouping.TENANT,
+            Grouping.SITE,
+            Grouping.LINK,
+            Grouping.TENANT_SITE,
+            Grouping.TENANT_LINK,
+            Grouping.LABEL,
+            Grouping.LABEL_SITE);
 
     /** It follows every grouping's first byte. */
     private static final byte BLOCKS = Byte.MAX_VALUE;
 
     /** The hash of its last event tells whether it is of this history. */
-    record Block(Meter.Mark end, int lastEventHash) {
-        static final Block NONE = new Block(Meter.Mark.START, 0);
+    record Block(Meter.Mark end, int lastEventHash, int format) {
+        /** A table of another format is made again from the history. */
+        static final int FORMAT = 1;
+
+        static final Block NONE = new Block(Meter.Mark.START, 0, FORMAT);
     }
 
     private final Options options = new Options()
@@ -113,20 +124,27 @@ final class AccountTable implements AutoCloseable {
 
     /** Lengths come first, so that no name begins with another. */
     static byte[] name(Account.Key key) {
-        byte[] tenant = requireNonNullElse(key.tenant(), "").getBytes(UTF_8);
-        byte[] place = requireNonNullElse(key.place(), "").getBytes(UTF_8);
-        return ByteBuffer.allocate(1 + 2 * Short.BYTES + tenant.length + place.length)
-                .put((byte) GROUPINGS.indexOf(key.by()))
-                .putShort((short) (key.tenant() == null ? 0 : tenant.length + 1))
-                .put(tenant)
-                .putShort((short) (key.place() == null ? 0 : place.length + 1))
-                .put(place)
-                .array();
+        ByteArrayOutputStream name = new ByteArrayOutputStream();
+        name.write(GROUPINGS.indexOf(key.by().grouping()));
+        write(name, key.by().labelKey());
+        write(name, key.tenant());
+        write(name, key.place());
+        write(name, key.label());
+        return name.toByteArray();
+    }
+
+    private static void write(ByteArrayOutputStream name, @Nullable String text) {
+        byte[] bytes = requireNonNullElse(text, "").getBytes(UTF_8);
+        name.writeBytes(ByteBuffer.allocate(Short.BYTES)
+                .putShort((short) (text == null ? 0 : bytes.length + 1))
+                .array());
+        name.writeBytes(bytes);
     }
 
     static Account.Key key(byte[] name) {
         ByteBuffer bytes = ByteBuffer.wrap(name);
-        return new Account.Key(GROUPINGS.get(bytes.get()), text(bytes), text(bytes));
+        return new Account.Key(
+                new Breakdown(GROUPINGS.get(bytes.get()), text(bytes)), text(bytes), text(bytes), text(bytes));
     }
 
     private static @Nullable String text(ByteBuffer bytes) {

@@ -1,6 +1,7 @@
 package dev.tollgate.server.usage;
 
 import dev.tollgate.ledger.usage.Account;
+import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
@@ -61,11 +62,11 @@ record Report(Totals from, Totals to) {
         }
     }
 
-    Usage.Page page(List<Grouping> groupings, int limit, @Nullable Cursor start) {
+    Usage.Page page(List<Breakdown> groupings, int limit, @Nullable Cursor start) {
         int mostRows = limit == 0 ? MOST_ROWS_UNPAGED : limit;
         long accountsLeft = (long) MOST_ACCOUNTS_PER_ROW * mostRows;
         List<UsageRow> rows = new ArrayList<>();
-        Account.Key last = start == null ? new Account.Key(Grouping.TENANT, null, null) : start.after;
+        Account.Key last = start == null ? before(new Breakdown(Grouping.TENANT, null)) : start.after;
         for (byte[] name = next(groupings, last); name != null; name = next(groupings, last)) {
             if (rows.size() == mostRows || accountsLeft-- == 0) {
                 if (limit == 0) {
@@ -84,11 +85,13 @@ record Report(Totals from, Totals to) {
     }
 
     /** The name of the next account of a wanted grouping. */
-    private byte @Nullable [] next(List<Grouping> groupings, Account.Key last) {
-        for (Grouping by : Grouping.values()) {
-            if (groupings.contains(by) && by.compareTo(last.by()) >= 0) {
-                byte[] name = to.nameAfter(AccountTable.name(by == last.by() ? last : new Account.Key(by, null, null)));
-                if (name != null && AccountTable.key(name).by() == by) {
+    private byte @Nullable [] next(List<Breakdown> groupings, Account.Key last) {
+        for (Breakdown by : groupings.stream()
+                .sorted(Comparator.comparing(Breakdown::grouping))
+                .toList()) {
+            if (by.grouping().compareTo(last.by().grouping()) >= 0) {
+                byte[] name = to.nameAfter(AccountTable.name(by.equals(last.by()) ? last : before(by)));
+                if (name != null && AccountTable.key(name).by().equals(by)) {
                     return name;
                 }
             }
@@ -96,8 +99,13 @@ record Report(Totals from, Totals to) {
         return null;
     }
 
-    private static List<UsageRow> sorted(List<UsageRow> rows, List<Grouping> groupings) {
-        List<String> order = groupings.stream().map(Grouping::toString).toList();
+    /** It sorts before every account of that grouping. */
+    private static Account.Key before(Breakdown by) {
+        return new Account.Key(by, null, null, null);
+    }
+
+    private static List<UsageRow> sorted(List<UsageRow> rows, List<Breakdown> groupings) {
+        List<String> order = groupings.stream().map(Breakdown::toString).toList();
         rows.sort(Comparator.comparingInt((UsageRow row) -> order.indexOf(row.by()))
                 .thenComparing(UsageRow.LARGEST_BILL_FIRST));
         return rows;

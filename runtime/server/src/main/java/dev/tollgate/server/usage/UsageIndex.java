@@ -102,7 +102,7 @@ public final class UsageIndex implements AutoCloseable {
                 }
                 report = new Report(from, to);
             }
-            Usage.Page page = report.page(range.by(), range.limit(), cursor);
+            Usage.Page page = report.page(range.breakdowns(), range.limit(), cursor);
             unfinished = page.next() == null ? null : report;
             return page;
         } catch (UncheckedIOException damage) {
@@ -141,7 +141,8 @@ public final class UsageIndex implements AutoCloseable {
                 return Report.Totals.of(timeMs, accounts, start.seq(), meter.accounts());
             }
             accounts.append(
-                    new AccountTable.Block(meter.mark(), eventHash(meter.mark().seq())), meter.accounts());
+                    new AccountTable.Block(meter.mark(), eventHash(meter.mark().seq()), AccountTable.Block.FORMAT),
+                    meter.accounts());
         } while (System.nanoTime() - deadlineNanos < 0);
         return null;
     }
@@ -193,9 +194,11 @@ public final class UsageIndex implements AutoCloseable {
             table = new AccountTable(folder, false);
             AccountTable.Block last = table.lastBlockBefore(Long.MAX_VALUE);
             return last.equals(AccountTable.Block.NONE)
-                            || last.lastEventHash() == eventHash(last.end().seq())
+                            || (last.format() == AccountTable.Block.FORMAT
+                                    && last.lastEventHash()
+                                            == eventHash(last.end().seq()))
                     ? table
-                    : startAgain("the history has changed");
+                    : startAgain("the history or the format has changed");
         } catch (UncheckedIOException missing) {
             return startAgain(missing.toString());
         } catch (RuntimeException unchecked) {

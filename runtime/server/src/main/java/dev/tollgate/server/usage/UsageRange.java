@@ -1,5 +1,6 @@
 package dev.tollgate.server.usage;
 
+import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Grouping;
 import java.time.Instant;
 import java.util.List;
@@ -10,10 +11,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param limit the most rows in a page, or 0 for the whole report
  * @param cursor from the page before
+ * @param labelKey for the groupings by label
  */
 public record UsageRange(
         Instant from,
         Instant to,
         List<Grouping> by,
         int limit,
-        @Nullable String cursor) {}
+        @Nullable String cursor,
+        @Nullable String labelKey) {
+    List<Breakdown> breakdowns() {
+        return by.stream()
+                .map(grouping -> new Breakdown(grouping, grouping.isByLabel() ? labelKey : null))
+                .toList();
+    }
+}

@@ -19,7 +19,7 @@ class EndpointsTest {
         List<String> listed = new ArrayList<>();
         paths.forEachEntry((path, methods) -> methods.forEachEntry((method, operation) ->
                 listed.add(method.toUpperCase(Locale.ROOT) + " " + path + " " + operation.has("security"))));
-        assertThat(new HttpFront(null, null, null, null, new Metrics(null)).endpoints())
+        assertThat(new HttpFront(null, null, null, null, null, new Metrics(null)).endpoints())
                 .map(each -> each.method() + " " + each.path() + " " + (each.access() == Authenticator.Access.OPEN))
                 .containsExactlyInAnyOrderElementsOf(listed);
     }

@@ -77,6 +77,20 @@ class ThrottleTest {
     }
 
     @Test
+    void refusesNoLightTenantWhoseQueriesPileUpInAStall() {
+        IntStream.rangeClosed(0, Throttle.ALWAYS_OPEN).forEach(op -> throttle.enter("flood", 0));
+
+        assertThat(IntStream.range(0, 100)).allMatch(op -> throttle.enter("light", 40L * op));
+        assertThat(throttle.enter("flood", 4000)).isFalse();
+    }
+
+    @Test
+    void refusesAFloodUnderManyNames() {
+        assertThat(IntStream.range(0, 2000).filter(op -> throttle.enter("flood" + op % 50, 10L * op)))
+                .hasSize(501);
+    }
+
+    @Test
     void refusesOnlyTheTenantsThatHaveMuchOpen() {
         IntStream.range(0, 1000).forEach(op -> throttle.enter("flood" + op % 2, 0));
         throttle.leave("flood0", Answer.OVERLOADED, 0, 5);

@@ -82,13 +82,12 @@ class UsageIndexTest {
                 .mapToDouble(start -> coreHoursFrom1000To2000(start, at(5000)))
                 .sum();
         try (UsageIndex index = index()) {
-            assertThat(
-                            index
-                                    .page(new UsageRange(at(1000), at(2000), List.of(Grouping.TENANT), 0, null), AMPLE)
-                                    .rows()
-                                    .stream()
-                                    .mapToDouble(UsageRow::coreHours)
-                                    .sum())
+            assertThat(index
+                            .page(new UsageRange(at(1000), at(2000), List.of(Grouping.TENANT), 0, null, null), AMPLE)
+                            .rows()
+                            .stream()
+                            .mapToDouble(UsageRow::coreHours)
+                            .sum())
                     .isPositive()
                     .isCloseTo(coreHours, within(1e-9));
         }
@@ -210,6 +209,8 @@ class UsageIndexTest {
     private void check(UsageIndex index, int from, int to, int limit) {
         Map<Account.Key, Account> earlier = accountsAt(from);
         List<UsageRow> expected = accountsAt(to).entrySet().stream()
+                .filter(each -> "team"
+                        .equals(Objects.requireNonNullElse(each.getKey().by().labelKey(), "team")))
                 .map(each -> each.getValue()
                         .since(
                                 earlier.getOrDefault(each.getKey(), new Account()),
@@ -245,7 +246,7 @@ class UsageIndexTest {
     }
 
     private static UsageRange range(int from, int to, int limit, String cursor) {
-        return new UsageRange(at(from), at(to), List.of(Grouping.values()), limit, cursor);
+        return new UsageRange(at(from), at(to), List.of(Grouping.values()), limit, cursor, "team");
     }
 
     private UsageIndex index() {
@@ -270,7 +271,7 @@ class UsageIndexTest {
 
     private static List<UsageRow> sorted(List<UsageRow> rows) {
         return rows.stream()
-                .sorted(Comparator.comparing(row -> row.by() + row.tenant() + row.place()))
+                .sorted(Comparator.comparing(row -> row.by() + row.tenant() + row.place() + row.label()))
                 .toList();
     }
 
@@ -282,7 +283,8 @@ class UsageIndexTest {
         for (int seq = 1; seq <= 3020; seq++) {
             Instant time = at(seq + random.nextInt(-3, 3));
             Query query = Query.of("q" + seq, 60, List.of(Input.of(List.of("a"), 8, 4)))
-                    .withTenant("é".repeat(1 + random.nextInt(3)));
+                    .withTenant("é".repeat(1 + random.nextInt(3)))
+                    .withLabels(Map.of(List.of("team", "tear", "tea").get(seq % 3), "x".repeat(seq % 2)));
             if (seq % 700 == 1) {
                 List<Site> sites =
                         List.of(new Site("a", "r", 1, 8), new Site("b", "r", 1, 8), new Site("c", "r", 1, 8));

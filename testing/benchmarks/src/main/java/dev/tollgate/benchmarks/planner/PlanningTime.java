@@ -8,7 +8,7 @@ import java.util.stream.LongStream;
 
 /**
  * Times each plan of the default policy inside a whole replay, with the leader's own room and cold caches. The arguments
- * are a seed, and then workloads.
+ * are a seed, and then workloads, such as {@code day}, or {@code wide:300} for five minutes on that many sites.
  */
 public final class PlanningTime {
     private PlanningTime() {}
@@ -18,9 +18,9 @@ public final class PlanningTime {
         long seed = Long.parseLong(arguments[0]);
         List<String> names = List.of(arguments).subList(1, arguments.length);
         // The first replay only warms the compiler.
-        nanos(Workload.of(names.get(0), seed));
+        nanos(workload(names.get(0), seed));
         for (String name : names) {
-            long[] nanos = nanos(Workload.of(name, seed));
+            long[] nanos = nanos(workload(name, seed));
             System.out.printf(
                     "| %s | %d | %.1f | %.1f | %.0f | %.0f |%n",
                     name,
@@ -30,6 +30,14 @@ public final class PlanningTime {
                     micros(nanos, 0.99),
                     micros(nanos, 0.999));
         }
+    }
+
+    private static Workload workload(String name, long seed) {
+        String[] parts = name.split(":", 2);
+        Workload usual = Workload.of(parts[0], seed);
+        return parts.length == 1
+                ? usual
+                : usual.onSites(Integer.parseInt(parts[1])).withSeconds(300);
     }
 
     private static long[] nanos(Workload workload) {

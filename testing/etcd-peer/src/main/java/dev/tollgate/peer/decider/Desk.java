@@ -138,7 +138,8 @@ final class Desk implements AutoCloseable {
                 List.of(),
                 null,
                 0,
-                0);
+                0,
+                List.of());
     }
 
     private long[] byResource(IntToLongFunction figure) {

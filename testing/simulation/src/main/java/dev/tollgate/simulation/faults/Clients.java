@@ -101,7 +101,12 @@ final class Clients {
         int home = dice.below(estate.cellCount());
         String id = "long" + extras++ + estate.suffixOf(home);
         Query query = (hasDeadline ? contest.nextWithDeadline(id) : contest.next(id)).withLeaseS(dice.between(5, 15));
-        new Client(dice.below(estate.siteCount()), home, query, () -> dice.span(5, 20)).submit();
+        new Client(
+                        dice.below(estate.siteCount()),
+                        home,
+                        deadlines == null ? query : deadlines.perhapsPreemptible(query),
+                        () -> dice.span(5, 20))
+                .submit();
     }
 
     /** Sends one query from the newest site, through a node whose version may never reach the other cells. */
@@ -196,7 +201,7 @@ final class Clients {
         }
 
         private boolean isDeadlineTooEarly(Answer.Invalid invalid) {
-            return invalid.field().equals("finish_within_s")
+            return invalid.field().matches("finish_within_s|can_slow|preemptible")
                     && !world.group(home).books().estate().has(Capability.DEADLINES);
         }
 

@@ -21,6 +21,7 @@ final class Coverage {
 
     private static final List<String> SITUATIONS = List.of(
             "admit at a floor",
+            "admit of a deadline that cannot slow",
             "admit on spare",
             "capacity",
             "election",

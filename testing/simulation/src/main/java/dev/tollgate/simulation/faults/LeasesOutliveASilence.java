@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;
 import dev.tollgate.replay.world.ReplicaGroup;
@@ -68,21 +69,31 @@ final class LeasesOutliveASilence {
                 .withValue(1000)
                 .withTenant(dice.pick(RandomEstate.TENANTS))
                 .withLeaseS(dice.between(SHORTEST_LEASE_S, dice.chance(0.7) ? 60 : 150));
-        new Holder(home, query).ask(new Request.Submit(query, 3000));
+        new Holder(home, query, mustLastUntil(query, estate)).ask(new Request.Submit(query, 3000));
         Request cancel = new Request.Cancel(query.id());
         calls.plan(endsAt, () -> calls.repeat(home.siteOf(0), home.cell(), cancel, Answer.Recorded.class::isInstance));
+    }
+
+    /** A max_run_s counts in lease time, which may be a little ahead of the holder's clock. */
+    private long mustLastUntil(Query query, Estate estate) {
+        Double maxRunS = estate.rulesOf(query.tenant()).maxRunS();
+        return maxRunS == null
+                ? endsAt
+                : Math.min(endsAt, scheduler.now() + Scheduler.micros(maxRunS - Terms.MARGIN_MS / 1e3));
     }
 
     private final class Holder {
         private final ReplicaGroup home;
         private final Query query;
+        private final long mustLastUntil;
         private long renewAt;
         private long until;
         private Object lastAnswer = "";
 
-        Holder(ReplicaGroup home, Query query) {
+        Holder(ReplicaGroup home, Query query, long mustLastUntil) {
             this.home = home;
             this.query = query;
+            this.mustLastUntil = mustLastUntil;
         }
 
         void ask(Request request) {
@@ -103,7 +114,7 @@ final class LeasesOutliveASilence {
         }
 
         private void look() {
-            if (scheduler.now() >= endsAt) {
+            if (scheduler.now() >= mustLastUntil) {
                 return;
             }
             if (scheduler.now() > until) {

@@ -19,6 +19,7 @@ final class RandomDeadlines {
     private final double oddShare;
     private final double defaultMultiple;
     private double defaultShare = 0.4;
+    private boolean preempts;
 
     private RandomDeadlines(FaultDice dice) {
         this.dice = dice;
@@ -32,6 +33,21 @@ final class RandomDeadlines {
         return seed % 3 == 1 ? new RandomDeadlines(new FaultDice(Long.reverse(seed))) : null;
     }
 
+    /** Makes a third of the queries preemptible, and one tenant in the topologies that are drawn from now on. */
+    void addPreemption() {
+        preempts = true;
+    }
+
+    boolean preempts() {
+        return preempts;
+    }
+
+    /** It goes by the ID, so the rest is drawn as it is without preemption. */
+    Query perhapsPreemptible(Query query) {
+        int kind = Math.floorMod(query.id().hashCode(), 6);
+        return preempts && kind < 2 ? query.withPreemptible(true).withCanSlow(kind == 0) : query;
+    }
+
     /** Later topologies give no tenant a default. */
     void endDefaults() {
         defaultShare = 0;
@@ -39,21 +55,18 @@ final class RandomDeadlines {
 
     List<TenantLimit> addTo(List<TenantLimit> tenants) {
         return tenants.stream()
-                .map(tenant -> new TenantLimit(
-                        tenant.name(),
-                        tenant.maxCores(),
-                        tenant.maxGbps(),
-                        tenant.maxValue(),
-                        tenant.defaultMaxWaitS(),
-                        tenant.maxLeaseS(),
-                        tenant.maxQueryUsd(),
-                        tenant.maxDailyUsd(),
-                        tenant.maxMonthlyUsd(),
-                        tenant.guaranteedCores(),
-                        !tenant.name().equals(RandomEstate.UNLIMITED_TENANT) && dice.chance(defaultShare)
-                                ? defaultMultiple
-                                : null))
+                .map(tenant -> tenant.toBuilder()
+                        .preemptible(isPreemptible(tenant) ? true : null)
+                        .defaultDeadline(
+                                !tenant.name().equals(RandomEstate.UNLIMITED_TENANT) && dice.chance(defaultShare)
+                                        ? defaultMultiple
+                                        : null)
+                        .build())
                 .toList();
+    }
+
+    private boolean isPreemptible(TenantLimit tenant) {
+        return preempts && defaultShare > 0 && tenant.name().equals(RandomEstate.TENANTS.get(0));
     }
 
     /** Its wait is short, unless its client {@code mayCancel}. */
@@ -62,7 +75,16 @@ final class RandomDeadlines {
                 ? dice.extreme(plain.durationS(), Query.MAX_FINISH_WITHIN_S)
                 : plain.durationS() * dice.scale(1, 10);
         Query query = dice.chance(share) ? plain.withFinishWithinS(finishWithinS) : plain;
+        query = perhapsPreemptible(query.withCanSlow(canSlow(query.id())));
         return mayWaitLong(query) && !(mayCancel && dice.chance(0.5)) ? query.withMaxWaitS(dice.scale(0.01, 8)) : query;
+    }
+
+    private static @Nullable Boolean canSlow(String id) {
+        return switch (Math.floorMod(id.hashCode(), 11)) {
+            case 0 -> null;
+            case 1 -> false;
+            default -> true;
+        };
     }
 
     boolean mayWaitLong(Query query) {

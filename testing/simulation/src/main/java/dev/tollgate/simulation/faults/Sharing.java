@@ -154,7 +154,17 @@ final class Sharing implements Watcher {
                             known.query,
                             admission,
                             world.group(known.home).books().estate());
-                    desk.keep(id, rank, placement.floor(), placement.needs(known.query), leaseUntil, now());
+                    desk.keep(
+                            id,
+                            known.query.tenant(),
+                            rank,
+                            placement.floor(),
+                            placement.needs(known.query),
+                            leaseUntil,
+                            now());
+                    if (placement.rigid()) {
+                        desk.makeRigid(id, admission.threshold());
+                    }
                     desk.claim(id, now(), answer);
                 }
             });

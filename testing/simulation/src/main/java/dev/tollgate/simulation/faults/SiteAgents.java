@@ -118,6 +118,7 @@ final class SiteAgents {
 
     void tick() {
         for (Agent agent : agents) {
+            agent.spare.useTenants(world.group(0).books().estate().tenants());
             Heartbeat beat = agent.index == away
                     ? null
                     : agent.spare.tick(OptionalLong.of(world.healthyMillicores(site)), agent.now());

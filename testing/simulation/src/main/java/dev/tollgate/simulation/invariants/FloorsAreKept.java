@@ -11,7 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A floor is reserved, is under 1 only with a deadline that it meets, and is the least that its holder is ever told. */
+/** A floor is reserved, keeps to the query's terms, and is the least that its holder is told. Only rigid work is stopped. */
 public final class FloorsAreKept implements Invariant {
     private static final double TOLERANCE = 1e-6;
 
@@ -45,6 +45,12 @@ public final class FloorsAreKept implements Invariant {
         Placement placement = admit.decision().placement();
         if (!(speed.speed() >= placement.floor() && speed.speed() <= 1) || speed.floor() != placement.floor()) {
             throw new Violation(this, speed + " is not between the floor of " + placement.floor() + " and 1");
+        }
+        if (placement.rigid() && speed.speed() != 0 && speed.speed() != 1) {
+            throw new Violation(this, speed + " would slow a query that cannot slow");
+        }
+        if (speed.stop() != null && (!placement.rigid() || speed.speed() != 0)) {
+            throw new Violation(this, speed + " stops a query that may go on");
         }
         FullSpeed.of(admit.query(), placement).millicores().forEach((site, need) -> {
             // Cores are rounded to the nearest thousandth.

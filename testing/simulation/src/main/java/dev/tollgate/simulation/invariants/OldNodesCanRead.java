@@ -4,6 +4,13 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Batch;
+<<<<<<< HEAD
+||||||| constructed merge base
+import dev.tollgate.ledger.Entry;
+=======
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.TermRequest;
+>>>>>>> 55539368
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replay.world.LeaderProcess;
@@ -43,7 +50,32 @@ public final class OldNodesCanRead implements Invariant {
 
     @Override
     public void proposed(LeaderProcess leader, Batch batch) {
+<<<<<<< HEAD
         batch.entries().forEach(this::check);
+||||||| constructed merge base
+        for (Entry entry : batch.entries()) {
+            check(entry);
+            // The last release would skip the field, and so book the admission differently.
+            if (!raised
+                    && entry instanceof Entry.Admit admit
+                    && (admit.query().finishWithinS() != null
+                            || admit.decision().placement().deadline() != null)) {
+                throw new Violation(this, admit.query().id() + " has a deadline before the feature level rose");
+            }
+        }
+=======
+        for (Entry entry : batch.entries()) {
+            check(entry);
+            // The last release would skip the field, and so book the admission differently.
+            if (!raised
+                    && entry instanceof Entry.Admit admit
+                    && (admit.query().finishWithinS() != null
+                            || admit.query().canSlow() != null
+                            || admit.decision().placement().paced())) {
+                throw new Violation(this, admit.query().id() + " has a deadline before the feature level rose");
+            }
+        }
+>>>>>>> 55539368
     }
 
     @Override
@@ -54,6 +86,17 @@ public final class OldNodesCanRead implements Invariant {
     @Override
     public void received(LeaderProcess leader, Message message) {
         check(message);
+        if (!raised && message instanceof Message.Gossip gossip && gossip.awaited() != null) {
+            throw new Violation(this, "cell " + gossip.cell() + " told of its waiters before the feature level rose");
+        }
+        if (!raised && message instanceof Message.Gossip gossip && leavesSomethingOut(gossip)) {
+            throw new Violation(this, "cell " + gossip.cell() + " sent sparse gossip before the feature level rose");
+        }
+    }
+
+    private static boolean leavesSomethingOut(Message.Gossip gossip) {
+        TermRequest term = gossip.asBorrower().term();
+        return gossip.since() != null || (term != null && term.impliesShares());
     }
 
     private void check(Object written) {

@@ -2,24 +2,31 @@ package dev.tollgate.simulation.invariants;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Scheduler;
+import dev.tollgate.replay.world.World;
 import java.util.HashMap;
 import java.util.Map;
 
-/** An answer never hides a decision or an ending that was committed before the request came, nor makes one up. */
+/**
+ * An answer never hides a decision or an ending that was committed before the request came, nor makes one up. A restored cell
+ * lacks the endings that were not archived, so {@link ArchivedIdsStay} judges what it says of old leases.
+ */
 public final class ReadsAreFresh implements Invariant {
     private record Ending(long at, Lease.State cause) {}
 
+    private final World world;
     private final Scheduler scheduler;
     private final Map<String, Long> decidedAt = new HashMap<>();
     private final Map<String, Ending> endings = new HashMap<>();
 
-    ReadsAreFresh(Scheduler scheduler) {
-        this.scheduler = scheduler;
+    ReadsAreFresh(World world) {
+        this.world = world;
+        scheduler = world.scheduler();
     }
 
     @Override
@@ -41,7 +48,7 @@ public final class ReadsAreFresh implements Invariant {
             checkUndecided(pending.id(), askedAt);
         }
         QueryRecord record = Answers.recordOf(answer);
-        if (record != null && record.lease() != null) {
+        if (record != null && record.lease() != null && !isOfEarlierGeneration(record.id(), leader.cell())) {
             Ending ending = endings.get(record.id());
             boolean fresh = record.held()
                     ? ending == null || ending.at >= askedAt
@@ -50,6 +57,13 @@ public final class ReadsAreFresh implements Invariant {
                 throw new Violation(this, request + " got " + record.lease() + ", but the log has " + ending);
             }
         }
+    }
+
+    private boolean isOfEarlierGeneration(String id, int cell) {
+        Estate estate = world.group(cell).books().estate();
+        return !estate.restores().isEmpty()
+                && estate.homeOf(id) != cell
+                && estate.latestGenerationOf(estate.homeOf(id)) == cell;
     }
 
     private void checkUndecided(String id, long askedAt) {

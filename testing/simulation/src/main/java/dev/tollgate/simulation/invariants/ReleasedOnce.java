@@ -129,10 +129,10 @@ public final class ReleasedOnce implements Invariant {
         }
         Map<Object, Long> actual = new HashMap<>();
         most.keySet().forEach(key -> actual.put(key, 0L));
-        for (int index = 0; index < view.reserved().length; index++) {
-            if (view.reserved()[index] != 0) {
+        for (int index = 0; index < view.estate().resourceCount(); index++) {
+            if (view.reserved(index) != 0) {
                 Resource resource = view.estate().resource(index);
-                actual.merge(resource.isPool() ? new Pools(resource.from()) : index, view.reserved()[index], Long::sum);
+                actual.merge(resource.isPool() ? new Pools(resource.from()) : index, view.reserved(index), Long::sum);
             }
         }
         actual.forEach((key, amount) -> {

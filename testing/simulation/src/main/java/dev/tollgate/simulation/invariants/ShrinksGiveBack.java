@@ -47,8 +47,7 @@ public final class ShrinksGiveBack implements Invariant {
         if (after.usd() > before.usd() + USD_STEP) {
             throw new Violation(this, admit.id() + " has a larger bill");
         }
-        double capS =
-                Holdings.limitOf(admit, config).map(TenantLimit::maxLeaseS).orElse(Double.POSITIVE_INFINITY);
+        double capS = Holdings.capOf(admit.query(), config, TenantLimit::maxLeaseS);
         if (admit.query().leaseS() > Math.max(capS, old.query().leaseS() + LEASE_STEP_S)) {
             throw new Violation(this, admit.id() + " has a longer lease, above its tenant's cap");
         }

@@ -7,9 +7,11 @@ import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.TenantLimit;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,12 +21,15 @@ import org.jspecify.annotations.Nullable;
 public final class TenantPromisesKept implements Invariant {
     private record Budget(String name, long period) {}
 
-    private record Division(long millicores, Map<String, Long> guarantees) {
+    private record Division(long millicores, Map<String, Long> guarantees, Map<String, String> parents) {
         static Division of(String site, Estate estate) {
             int index = estate.siteIndex(site);
             return new Division(
                     index == Estate.NONE ? 0 : estate.site(index).millicores(),
-                    Holdings.guaranteesAt(site, estate.topology()));
+                    Holdings.guaranteesAt(site, estate.topology()),
+                    estate.topology().tenants().stream()
+                            .filter(tenant -> tenant.parent() != null)
+                            .collect(Collectors.toMap(TenantLimit::name, tenant -> requireNonNull(tenant.parent()))));
         }
     }
 
@@ -44,7 +49,7 @@ public final class TenantPromisesKept implements Invariant {
     public void recorded(int cell, Event event) {
         if (event instanceof Event.Admit admit) {
             ClusterConfig config = capacities.estateOf(cell).charter();
-            Holdings.limitOf(admit, config).ifPresent(tenant -> {
+            Holdings.levelsOf(admit.query().tenant(), config.topology()).forEach(tenant -> {
                 Holders.Holder shrunk = holders.shrunkBy(admit);
                 if (shrunk == null || admit.query().leaseS() > shrunk.query.leaseS() + 1e-3) {
                     check(admit, "max_lease_s", admit.query().leaseS(), tenant.maxLeaseS());
@@ -83,7 +88,7 @@ public final class TenantPromisesKept implements Invariant {
 
     /** What tenants hold beyond their own guarantees must fit the rest. A change binds only later queries. */
     private void checkGuarantees(String site) {
-        Division division = new Division(0, Map.of());
+        Division division = new Division(0, Map.of(), Map.of());
         long since = 0;
         for (Estate version : capacities.versionsSince(0)) {
             if (!Division.of(site, version).equals(division)) {
@@ -92,17 +97,24 @@ public final class TenantPromisesKept implements Invariant {
             }
         }
         Map<String, Long> counted = new TreeMap<>();
+        Map<String, Long> unused = new HashMap<>(division.guarantees);
+        long beyondOwn = 0;
         for (Holders.Holder holder : holders.running()) {
             if (holder.estate.charter().version() >= since) {
-                counted.merge(holder.query.tenant(), holder.held(site), Long::sum);
+                long left = holder.held(site);
+                counted.merge(holder.query.tenant(), left, Long::sum);
+                for (TenantLimit level : Holdings.levelsOf(holder.query.tenant(), holder.estate.topology())) {
+                    long drawn = Math.min(left, unused.getOrDefault(level.name(), 0L));
+                    unused.merge(level.name(), -drawn, Long::sum);
+                    left -= drawn;
+                }
+                beyondOwn += left;
             }
         }
         Map<String, Long> guarantees = division.guarantees;
         long shared = division.millicores
                 - guarantees.values().stream().mapToLong(Long::longValue).sum();
-        long beyondOwn = counted.entrySet().stream()
-                .mapToLong(used -> Math.max(0, used.getValue() - guarantees.getOrDefault(used.getKey(), 0L)))
-                .sum();
+
         if (!guarantees.isEmpty() && beyondOwn > Math.max(0, shared)) {
             throw new Violation(this, "holders may use " + counted + " at " + site + ", which has " + division);
         }

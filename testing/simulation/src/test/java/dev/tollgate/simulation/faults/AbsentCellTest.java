@@ -15,6 +15,7 @@ import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.ThreeContinents;
+import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -108,6 +109,41 @@ class AbsentCellTest {
         QueryRecord whole = regions.submit(
                 regions.pinned(owner, regions.estate().site(4 * owner).name(), share + 1));
         assertThat(((Decision.Rejection) whole.decision()).message()).contains("a cell that does not answer");
+    }
+
+    @Test
+    void theOwnerOfAQuotaKeepsAThirdIfItsTenantHasRunThereInTheLastMinutes() {
+        Regions regions = new Regions(new TenantLimit("default", 90.0, null, null));
+        int owner = regions.ownerOf("cores:default");
+        String site = regions.estate().site(4 * owner).name();
+        assertThat(regions.fits(regions.pinned(owner, site, 1))).isTrue();
+        regions.stage.runFor(290);
+        regions.cutOff(owner);
+        assertThat(regions.fits(regions.pinned(owner, site, 30))).isTrue();
+    }
+
+    /** Each of the other two must have nearly half, unless they can lend to each other. */
+    @Test
+    @KnownBug("W29")
+    void theOwnerOfAQuotaThatWasNeverUsedKeepsAThird() {
+        Regions regions = new Regions(new TenantLimit("default", 90.0, null, null));
+        int owner = regions.ownerOf("cores:default");
+        regions.cutOff(owner);
+        assertThat(regions.fits(
+                        regions.pinned(owner, regions.estate().site(4 * owner).name(), 30)))
+                .isTrue();
+    }
+
+    @Test
+    void aCutOffBorrowerKeepsTheShareOfTheQuotaThatItLastKnew() {
+        Regions regions = new Regions(new TenantLimit("default", 200.0, null, null));
+        regions.move(NA, List.of(), List.of("default"), null);
+        String id = regions.admit(regions.pinned(AP, "ap0", 90));
+        regions.cutOff(AP);
+        regions.setTenants(new TenantLimit("default", 110.0, null, null));
+        assertThat(regions.keeps(id, 120)).isTrue();
+        assertThat(regions.fits(regions.pinned(NA, "na0", 21))).isFalse();
+        assertThat(regions.fits(regions.pinned(NA, "na0", 10))).isTrue();
     }
 
     @ParameterizedTest

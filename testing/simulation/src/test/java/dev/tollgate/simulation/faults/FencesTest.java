@@ -11,7 +11,10 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Tampering;
+import dev.tollgate.replay.world.Watcher;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -166,10 +169,21 @@ class FencesTest {
     void aCellThatAnyOtherHearsIsNotFenced() {
         regions = new Regions(new TenantLimit("default", 100.0, null, null));
         regions.move(NA, List.of(), List.of("default"), null);
+        Set<Long> stampsForNa = new HashSet<>();
+        regions.stage.watch(new Watcher() {
+            @Override
+            public void told(LeaderProcess leader, int cell, Message.Gossip gossip) {
+                if (gossip.cell() == AP && cell == NA) {
+                    stampsForNa.add(gossip.stamp());
+                }
+            }
+        });
         regions.stage.world.setTampering(new Tampering() {
             @Override
             public List<Message> heard(Message message) {
-                return message instanceof Message.Gossip gossip && gossip.cell() == AP && isForNa(gossip)
+                return message instanceof Message.Gossip gossip
+                                && gossip.cell() == AP
+                                && stampsForNa.contains(gossip.stamp())
                         ? List.of()
                         : List.of(message);
             }
@@ -179,11 +193,6 @@ class FencesTest {
                 .anyMatch(peer -> peer.cell() == AP && peer.silent());
         assertThat(regions.ask(NA, new Request.Fence("ap"))).isInstanceOf(Answer.Invalid.class);
         regions.loseAndFence(AP);
-    }
-
-    /** Gossip does not name its receiver, but only na owns the quota. */
-    private boolean isForNa(Message.Gossip gossip) {
-        return gossip.asBorrower().need().length == regions.estate().ownedBy(NA).length;
     }
 
     @Test

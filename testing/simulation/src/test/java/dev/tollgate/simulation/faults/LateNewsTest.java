@@ -125,7 +125,7 @@ class LateNewsTest {
             @Override
             public void told(LeaderProcess leader, int cell, Message.Gossip gossip) {
                 if (gossip.cell() == NA) {
-                    used.add(gossip.asOwner().usedByOthers()[site]
+                    used.add(leader.afresh(gossip, cell).asOwner().usedByOthers()[site]
                             + regions.stage.world.group(cell).books().loans().outstanding(lines.get(site), cell));
                 }
             }

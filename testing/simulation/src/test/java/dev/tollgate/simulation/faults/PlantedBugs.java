@@ -137,6 +137,15 @@ final class PlantedBugs {
     }
 
     static Tampering inStatus(UnaryOperator<Message.Status> bug) {
+        return inGossip(bug, 0);
+    }
+
+    /** Each receipt is taken to cover the next 300 ms of gossip too, which may never come, and no receiver notices. */
+    static Tampering confirmingAhead() {
+        return inGossip(UnaryOperator.identity(), 300_000);
+    }
+
+    private static Tampering inGossip(UnaryOperator<Message.Status> status, long confirmedAhead) {
         return new Tampering() {
             @Override
             public Message.Gossip said(Message.Gossip gossip) {
@@ -150,7 +159,17 @@ final class PlantedBugs {
                         gossip.asOwner(),
                         gossip.asBorrower(),
                         gossip.prices(),
-                        bug.apply(gossip.status()));
+                        status.apply(gossip.status()),
+                        null,
+                        null,
+                        null,
+                        gossip.since() == null ? null : gossip.since() - confirmedAhead,
+                        gossip.receipt() == null
+                                ? null
+                                : new Message.Receipt(
+                                        gossip.receipt().epoch(),
+                                        gossip.receipt().stamp() + confirmedAhead),
+                        gossip.ailing());
             }
         };
     }

@@ -24,6 +24,7 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.AnsweredOnce;
 import dev.tollgate.simulation.invariants.DecisionsNeverChange;
+import dev.tollgate.simulation.invariants.GossipAddsUp;
 import dev.tollgate.simulation.invariants.HoldersFit;
 import dev.tollgate.simulation.invariants.LeasesHonoured;
 import dev.tollgate.simulation.invariants.LoansAgree;
@@ -57,6 +58,7 @@ class PlantedBugsTest {
     }
 
     @Test
+<<<<<<< HEAD
     void aRestoreThatChangesTheOrderInWhichLeasesExpire() {
         assertCaught(
                 ReplicasAgree.class,
@@ -66,6 +68,14 @@ class PlantedBugsTest {
     }
 
     @Test
+||||||| constructed merge base
+=======
+    void changesThatAreTakenForHeardOnceTheyAreSent() {
+        assertCaught(GossipAddsUp.class, PlantedBugs.confirmingAhead());
+    }
+
+    @Test
+>>>>>>> 55539368
     void anOwnerThatForgetsPins() {
         assertCaughtInALongOutage(LoansCoverPromises.class, inEntries(entry -> inRequest(entry, 0, false)));
         assertCaughtInALongOutage(NeverOverbooked.class, inEntries(entry -> inRequest(entry, 0, false)));

@@ -39,7 +39,10 @@ public final class Bench {
         }
     }
 
-    public BenchReport run(Trial trial, Venue venue) throws IOException {
+    public BenchReport run(Trial trial, Venue venue) throws IOException, InterruptedException {
+        if (trial.row.isClosedLoop()) {
+            return new Rounds(trial, venue, progress).run();
+        }
         if (trial.row.storesHistory()) {
             throw new InvalidInputException(
                     trial.row.toString(),

@@ -7,14 +7,21 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What came of a trial.
  *
  * @param figures by name, with the unit at the name's end
  * @param faults what makes the figures worthless. A missed target is no fault.
+ * @param load null for a closed loop
  */
-public record BenchReport(String row, long seed, Map<String, Double> figures, List<String> faults, LoadReport load) {
+public record BenchReport(
+        String row,
+        long seed,
+        Map<String, Double> figures,
+        List<String> faults,
+        @Nullable LoadReport load) {
     private static final double LEAST_ADMITTED_PERCENT = 80;
 
     static BenchReport of(Trial trial, LoadReport load) {

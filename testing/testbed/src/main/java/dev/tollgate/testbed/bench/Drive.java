@@ -1,7 +1,9 @@
 package dev.tollgate.testbed.bench;
 
 import dev.tollgate.analysis.workload.Workload;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.testbed.load.Load;
@@ -40,7 +42,19 @@ final class Drive {
                 .startAt(trial.startAt)
                 .idTag("")
                 .progress(progress);
-        return new Load(options).run(trace(trial, layout.topology(), sites).iterator());
+        Stream<TraceLine> trace = trace(trial, layout.topology(), sites);
+        if (trial.listedTenants) {
+            List<String> names =
+                    layout.topology().tenants().stream().map(TenantLimit::name).toList();
+            trace = trace.map(new ListedTenants(names, layout.cells(), trial.seed + trial.share.number())::assign);
+        }
+        return new Load(options).run((trial.longLeases ? trace.map(Drive::withLongLease) : trace).iterator());
+    }
+
+    private static TraceLine withLongLease(TraceLine line) {
+        Query query = line.query();
+        double leaseS = Math.min(Query.MAX_LEASE_S, Math.max(query.leaseS(), Math.ceil(query.durationS())));
+        return new TraceLine(line.atS(), line.runsS(), query.withLeaseS(leaseS));
     }
 
     private static Stream<TraceLine> trace(Trial trial, Topology topology, Set<String> sites) {

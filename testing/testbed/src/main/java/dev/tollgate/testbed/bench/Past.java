@@ -15,17 +15,20 @@ import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.replica.store.Folders;
+import dev.tollgate.replica.store.HistoryOwner;
 import dev.tollgate.replica.store.Identity;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.replica.store.Terms;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * A long history for one cell, written straight to the store. It repeats the admissions of a replay under new IDs,
@@ -61,7 +64,7 @@ final class Past {
     }
 
     double bytesEach() throws IOException {
-        return (double) checkpoint.files().stream()
+        return (double) Stream.concat(checkpoint.files().stream(), checkpoint.sharedFiles().stream())
                         .mapToLong(file -> file.toFile().length())
                         .sum()
                 / checkpoint.ledger().log().tally().admitted();
@@ -72,13 +75,11 @@ final class Past {
         List<ClusterFile.Node> replicas = Restarts.replicas(cluster);
         cluster.kill(Restarts.names(replicas));
         for (ClusterFile.Node replica : replicas) {
-            Path target = DataFolder.existing(Path.of(replica.dataDir()))
-                    .checkpoints()
-                    .resolve(checkpoint.folder().getFileName());
-            Files.createDirectories(target);
-            for (Path file : checkpoint.files()) {
-                Files.createLink(target.resolve(file.getFileName()), file);
-            }
+            DataFolder data = DataFolder.existing(Path.of(replica.dataDir()));
+            Folders.link(checkpoint.sharedFiles(), data.history());
+            Folders.link(
+                    checkpoint.files(),
+                    data.checkpoints().resolve(checkpoint.folder().getFileName()));
         }
         cluster.start(line -> {});
     }
@@ -97,6 +98,8 @@ final class Past {
     private static Checkpoint fill(DataFolder data, ClusterConfig config, List<Sample> samples, long count)
             throws IOException {
         try (DiskHistory history = new DiskHistory(data.scratch().resolve("history"), null, fault -> {})) {
+            history.useSegments(
+                    new HistoryOwner(data.identity().cluster(), data.identity().cell(), Terms.NO_STAMP));
             history.append(new Event.Amend(1, Instant.EPOCH, config));
             for (long first = 0; first < count; first += PAGE) {
                 LongStream.range(first, Math.min(count, first + PAGE))

@@ -18,6 +18,8 @@ public enum Row {
     BATCH(trial -> oneCell(trial, 30_000, Batching.ALWAYS)),
     SINGLE(trial -> oneCell(trial, 10_000, Batching.NEVER)),
     PEAK(Row::peak),
+    CONTESTED(trial -> closedLoop(trial, 1 / 2.0)),
+    ROOMY(trial -> closedLoop(trial, 1 / 6.0)),
     OVERLOAD(trial -> {
         oneCell(trial, 100_000, Batching.ALWAYS);
         trial.retryBusy = false;
@@ -63,6 +65,10 @@ public enum Row {
         return trial;
     }
 
+    boolean isClosedLoop() {
+        return this == CONTESTED || this == ROOMY;
+    }
+
     boolean storesHistory() {
         return this == HISTORY || this == REFILL;
     }
@@ -75,6 +81,13 @@ public enum Row {
     private static void peak(Trial trial) {
         oneCell(trial, 80_000, Batching.ALWAYS);
         trial.window = 4000;
+    }
+
+    private static void closedLoop(Trial trial, double size) {
+        trial.cells = 1;
+        trial.shape = "day";
+        trial.size = size;
+        trial.seconds = 10;
     }
 
     private static void oneCell(Trial trial, double rate, Batching batching) {

@@ -20,10 +20,21 @@ public final class Trial {
     public @Nullable Integer cells;
 
     public boolean wan;
+    /** Whether each query asks for a lease as long as itself, if the usual one is shorter. */
+    public boolean longLeases;
+    /** Whether the queries are those of the topology's tenants, in place of the shape's. */
+    public boolean listedTenants;
     /** The queries offered each second, by all shares together. They are sized so that this rate makes the load. */
     public double rate = 1000;
     /** The core-seconds offered, over those of the estate. */
     public double load = 0.9;
+
+    /** In a closed loop: the queries' cores and bytes, as a share of their shape's. */
+    public double size = 1;
+    /** In a closed loop: how the clients call. */
+    public Via via = Via.BATCH;
+    /** In a closed loop: false leaves out the audit, which takes longer than the traffic. The result is then not valid. */
+    public boolean audited = true;
 
     public double warmUpS = 20;
     public double seconds = 20;

@@ -3,6 +3,7 @@ package dev.tollgate.testbed.bench;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.InvalidInputException;
@@ -14,13 +15,16 @@ import java.util.List;
 
 /**
  * A running cluster, and how to call it.
+ *
+ * @param localNodes its replicas and agents, or none if they are not on this machine
  */
-public record Venue(List<Target> targets, ClientOptions client) {
+public record Venue(List<Target> targets, ClientOptions client, List<ClusterFile.Node> localNodes) {
     record Layout(Topology topology, List<Cell> cells) {}
 
     static Venue of(LocalCluster cluster) throws IOException {
         List<Target> targets = Target.of(cluster.nodes());
-        return new Venue(targets, ClientOptions.of(Target.urls(targets)));
+        return new Venue(
+                targets, ClientOptions.of(Target.urls(targets)), cluster.nodes().serving());
     }
 
     long eventsSoFar() {

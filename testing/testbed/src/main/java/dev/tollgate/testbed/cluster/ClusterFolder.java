@@ -56,8 +56,8 @@ record ClusterFolder(Path root) {
     /** Keeps out other threads and other commands. A file lock alone belongs to the whole process. */
     <T> T locked(Task<T> task) throws IOException, InterruptedException {
         synchronized (ClusterFolder.class) {
-            try (FileChannel file =
-                    FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+            try (FileChannel file = FileChannel.open(
+                    root.resolve(ClusterFile.LOCK), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
                 file.lock();
                 return task.run();
             }

@@ -17,6 +17,9 @@ final class Heap {
 
     private static final double SHARE_FOR_ALL_YOUNG = 0.1;
 
+    private static final long MOST_AGENT_YOUNG_MB = 384;
+    private static final long LEAST_AGENT_YOUNG_MB = 96;
+
     private Heap() {}
 
     /** Elsewhere the JVM would get them anyway, warn, or not know the option. */
@@ -44,9 +47,23 @@ final class Heap {
      */
     static List<String> ofReplica(long machineMb, long replicas, List<String> given) {
         long youngMb = Math.min(MOST_YOUNG_MB, (long) (SHARE_FOR_ALL_YOUNG * machineMb / replicas));
-        boolean sizedByUser = given.stream().anyMatch(option -> option.matches("-Xm.*|-XX:.*(HeapSize|NewSize|RAM).*"));
-        return youngMb < LEAST_YOUNG_MB || sizedByUser
+        return youngMb < LEAST_YOUNG_MB || sizedByUser(given)
                 ? List.of("-Xms256m")
                 : List.of("-Xms" + youngMb * 3 / 2 + "m", "-Xmn" + youngMb + "m");
+    }
+
+    /**
+     * The serial collector keeps its young generation small, and a busy agent then spends as long on copying its open
+     * requests as on serving them. The parallel one grows it, but only under load.
+     */
+    static List<String> ofAgent(long machineMb, long agents, List<String> given) {
+        long youngMb = Math.min(MOST_AGENT_YOUNG_MB, (long) (SHARE_FOR_ALL_YOUNG * machineMb / Math.max(1, agents)));
+        return youngMb < LEAST_AGENT_YOUNG_MB || sizedByUser(given) || given.contains("-XX:+UseSerialGC")
+                ? List.of("-XX:+UseSerialGC")
+                : List.of("-XX:+UseParallelGC", "-XX:MaxNewSize=" + youngMb + "m");
+    }
+
+    private static boolean sizedByUser(List<String> given) {
+        return given.stream().anyMatch(option -> option.matches("-Xm.*|-XX:.*(HeapSize|NewSize|RAM).*"));
     }
 }

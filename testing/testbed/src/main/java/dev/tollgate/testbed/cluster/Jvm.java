@@ -10,7 +10,7 @@ import java.util.stream.Stream;
 
 /** How to start a JVM like this one, tuned to share the machine with the rest of a cluster. */
 public final class Jvm {
-    private static final String MAIN_CLASS = "dev.tollgate.cli.Tollgate";
+    public static final String MAIN_CLASS = "dev.tollgate.cli.Tollgate";
 
     /** With fewer, the optimizing compilers of a whole cluster take more time than they ever give back. */
     private static final int CORES_FOR_FULL_SPEED = 8;
@@ -41,28 +41,52 @@ public final class Jvm {
         return CORES < CORES_FOR_FULL_SPEED;
     }
 
+<<<<<<< HEAD
     /** Whether the cores can take the rehearsals of that many nodes, which all start at once. They serve only the optimizing compiler. */
     static boolean affordsRehearsals(String role, long nodes) {
         return !cramped() && nodes <= CORES && !given(role).contains(NO_OPTIMIZER);
+||||||| constructed merge base
+    /** Whether the cores can take the rehearsals of that many nodes, which all start at once. */
+    static boolean affordsRehearsals(long nodes) {
+        return !cramped() && nodes <= CORES;
+=======
+    /** A rehearsal feeds the optimizing compiler, and takes a core for each of that many nodes, which all start at once. */
+    static boolean affordsRehearsals(String role, long nodes) {
+        return !cramped() && nodes <= CORES && !given(role).contains("-XX:TieredStopAtLevel=1");
+>>>>>>> 55539368
     }
 
-    /** The options, the class path and the main class, on a machine that runs so many replicas. */
-    static List<String> arguments(String role, long replicas) {
-        return arguments(role, replicas, MAIN_CLASS);
+    /** The options, the class path and the main class, on a machine that runs so many nodes of that role. */
+    static List<String> arguments(String role, long alike) {
+        return arguments(role, alike, MAIN_CLASS);
     }
 
+<<<<<<< HEAD
     public static List<String> arguments(String role, long replicas, String mainClass) {
         List<String> given = given(role);
+||||||| constructed merge base
+    public static List<String> arguments(String role, long replicas, String mainClass) {
+        List<String> given = Stream.of(
+                        "TOLLGATE_NODE_OPTIONS", "TOLLGATE_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS")
+                .map(variable -> System.getenv().getOrDefault(variable, "").strip())
+                .filter(options -> !options.isEmpty())
+                .flatMap(options -> Stream.of(options.split("\\s+")))
+                .toList();
+=======
+    public static List<String> arguments(String role, long alike, String mainClass) {
+        List<String> given = given(role);
+>>>>>>> 55539368
         List<String> arguments = new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
         arguments.addAll(SHALLOW_INLINING);
         arguments.addAll(NO_VERIFIER);
         arguments.addAll(NATIVE_CODE);
-        arguments.addAll(tuning(role, replicas, given));
+        arguments.addAll(tuning(role, alike, given));
         arguments.addAll(given);
         arguments.addAll(List.of("-cp", classPath(), mainClass));
         return arguments;
     }
 
+<<<<<<< HEAD
     private static List<String> given(String role) {
         return Stream.of("TOLLGATE_NODE_OPTIONS", "TOLLGATE_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS")
                 .map(variable -> System.getenv().getOrDefault(variable, "").strip())
@@ -72,6 +96,19 @@ public final class Jvm {
     }
 
     private static List<String> tuning(String role, long replicas, List<String> given) {
+||||||| constructed merge base
+    private static List<String> tuning(String role, long replicas, List<String> given) {
+=======
+    private static List<String> given(String role) {
+        return Stream.of("TOLLGATE_NODE_OPTIONS", "TOLLGATE_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS")
+                .map(variable -> System.getenv().getOrDefault(variable, "").strip())
+                .filter(options -> !options.isEmpty())
+                .flatMap(options -> Stream.of(options.split("\\s+")))
+                .toList();
+    }
+
+    private static List<String> tuning(String role, long alike, List<String> given) {
+>>>>>>> 55539368
         if (role.equals("worker")) {
             return List.of("-XX:+UseSerialGC", NO_OPTIMIZER, "-Xms24m", "-XX:ActiveProcessorCount=1");
         }
@@ -82,9 +119,11 @@ public final class Jvm {
         if (role.equals("replica")) {
             tuning.addAll(List.of(
                     "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:ActiveProcessorCount=" + Math.min(CORES, 8)));
-            tuning.addAll(Heap.ofReplica(Heap.machineMb(), replicas, given));
+            tuning.addAll(Heap.ofReplica(Heap.machineMb(), alike, given));
         } else {
-            tuning.addAll(List.of("-XX:+UseSerialGC", "-Xms96m", "-XX:ActiveProcessorCount=2"));
+            tuning.addAll(
+                    role.equals("agent") ? Heap.ofAgent(Heap.machineMb(), alike, given) : List.of("-XX:+UseSerialGC"));
+            tuning.addAll(List.of("-Xms96m", "-XX:ActiveProcessorCount=2"));
         }
         return tuning;
     }

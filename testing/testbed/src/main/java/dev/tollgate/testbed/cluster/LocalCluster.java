@@ -2,12 +2,15 @@ package dev.tollgate.testbed.cluster;
 
 import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.deploy.ClusterFile.Node;
+import dev.tollgate.deploy.layout.ArchiveChoice;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.testbed.wan.Cuts;
 import dev.tollgate.testbed.wan.WanControl;
+import dev.tollgate.transport.ConfigFile;
+import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
@@ -18,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -39,6 +43,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Plan plan;
     private final Lifetime lifetime;
     private final Processes processes;
+    private final List<Runnable> companions = new CopyOnWriteArrayList<>();
     private @Nullable HttpClient http;
 
     private LocalCluster(ClusterFolder folder, Plan plan, Lifetime lifetime) {
@@ -70,6 +75,21 @@ public final class LocalCluster implements AutoCloseable {
     /** Makes room for the cell that {@code cell add} gave this answer for, which the next {@link #start} starts. */
     public void join(TopologyView answer) throws IOException, InterruptedException {
         Setup.extend(folder, before -> before.joining(answer));
+    }
+
+    /** Gives every replica that archive, and restarts those that run, one at a time. */
+    public void useArchive(ArchiveChoice store) throws IOException, InterruptedException {
+        List<Node> running = nodes().nodes().stream()
+                .filter(node -> node.role().equals("replica") && processes.running(node))
+                .toList();
+        ArchiveMove.check(folder, charter(), store, !running.isEmpty());
+        if (Setup.useArchive(folder, store) && !running.isEmpty()) {
+            start(line -> {});
+            for (Node replica : running) {
+                stop(replica.name());
+                start(line -> {});
+            }
+        }
     }
 
     /** Keeps {@link #start} from starting the cell's replicas again. */
@@ -121,6 +141,15 @@ public final class LocalCluster implements AutoCloseable {
         return ClusterFile.read(folder.root());
     }
 
+    /** For what all replicas share, such as their archive. */
+    public NodeConfig anyReplicaConfig() throws IOException {
+        Node replica = nodes().nodes().stream()
+                .filter(node -> node.role().equals("replica"))
+                .findFirst()
+                .orElseThrow();
+        return ConfigFile.read(folder.config(replica.name()));
+    }
+
     public Path log(String node) {
         return folder.log(node);
     }
@@ -147,7 +176,7 @@ public final class LocalCluster implements AutoCloseable {
         Readiness readiness = new Readiness(http());
         List<String> fenced = Setup.readPlan(folder).added().fencedCells();
         List<Node> wanted = nodes().nodes().stream()
-                .filter(node -> !(node.role().equals("replica") && fenced.contains(node.cell())))
+                .filter(node -> !(node.keepsLog() && fenced.contains(node.cell())))
                 .toList();
         try (Startup startup = new Startup(folder, processes, lifetime, progress)) {
             List<Node> started = startup.start(wanted);
@@ -163,7 +192,7 @@ public final class LocalCluster implements AutoCloseable {
                 Set<Node> shutOut = ConcurrentHashMap.newKeySet();
                 Function<Node, CompletableFuture<Boolean>> ready = node -> readiness
                         .admits(node)
-                        .thenCompose(admits -> admits || !node.role().equals("replica")
+                        .thenCompose(admits -> admits || !node.keepsLog()
                                 ? CompletableFuture.completedFuture(admits)
                                 : readiness.isFenced(node, wanted).thenApply(isFenced -> {
                                     if (isFenced) {
@@ -269,7 +298,16 @@ public final class LocalCluster implements AutoCloseable {
     /** Kills every process, which loses nothing. */
     @Override
     public void close() throws IOException {
-        OnExit.runDespiteInterrupt(this::killAll);
+        try {
+            OnExit.runDespiteInterrupt(this::killAll);
+        } finally {
+            companions.forEach(Runnable::run);
+        }
+    }
+
+    /** For ending something that the nodes need for as long as they run. */
+    public void whenClosed(Runnable end) {
+        companions.add(end);
     }
 
     private void startStopped(List<Node> nodes) throws IOException, InterruptedException {

@@ -2,6 +2,7 @@ package dev.tollgate.testbed.cluster;
 
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Founding;
+import dev.tollgate.deploy.layout.Resilience;
 import dev.tollgate.model.Topology;
 import java.util.List;
 import java.util.Map;
@@ -30,43 +31,52 @@ public record Options(
         @Nullable Boolean wan,
         @Nullable Integer basePort,
         @Nullable Exposure exposure,
-        Map<String, List<String>> replicaSites) {
+        Map<String, List<String>> replicaSites,
+        Resilience resilience) {
     /** Starts a folder again as it was. */
-    public static final Options AS_BEFORE = new Options(null, null, null, null, null, null, null, null, null, Map.of());
+    public static final Options AS_BEFORE =
+            new Options(null, null, null, null, null, null, null, null, null, Map.of(), Resilience.UNCHANGED);
 
     public static Options of(Topology topology) {
-        return new Options(topology, null, null, null, null, null, null, null, null, Map.of());
+        return new Options(topology, null, null, null, null, null, null, null, null, Map.of(), Resilience.UNCHANGED);
     }
 
     Founding founding() {
-        return new Founding(cells, replicas, replicaSites);
+        return new Founding(cells, replicas, replicaSites, resilience);
     }
 
     public Options withCells(int count) {
-        return new Options(topology, count, replicas, agents, workers, scale, wan, basePort, exposure, replicaSites);
+        return new Options(
+                topology, count, replicas, agents, workers, scale, wan, basePort, exposure, replicaSites, resilience);
     }
 
     public Options withReplicas(int count) {
-        return new Options(topology, cells, count, agents, workers, scale, wan, basePort, exposure, replicaSites);
+        return new Options(
+                topology, cells, count, agents, workers, scale, wan, basePort, exposure, replicaSites, resilience);
     }
 
     public Options withAgents(int count) {
-        return new Options(topology, cells, replicas, count, workers, scale, wan, basePort, exposure, replicaSites);
+        return new Options(
+                topology, cells, replicas, count, workers, scale, wan, basePort, exposure, replicaSites, resilience);
     }
 
     public Options withWorkers(int count) {
-        return new Options(topology, cells, replicas, agents, count, scale, wan, basePort, exposure, replicaSites);
+        return new Options(
+                topology, cells, replicas, agents, count, scale, wan, basePort, exposure, replicaSites, resilience);
     }
 
     public Options withScale(double bytes) {
-        return new Options(topology, cells, replicas, agents, workers, bytes, wan, basePort, exposure, replicaSites);
+        return new Options(
+                topology, cells, replicas, agents, workers, bytes, wan, basePort, exposure, replicaSites, resilience);
     }
 
     public Options withWan(boolean on) {
-        return new Options(topology, cells, replicas, agents, workers, scale, on, basePort, exposure, replicaSites);
+        return new Options(
+                topology, cells, replicas, agents, workers, scale, on, basePort, exposure, replicaSites, resilience);
     }
 
     public Options withExposure(Exposure folders) {
-        return new Options(topology, cells, replicas, agents, workers, scale, wan, basePort, folders, replicaSites);
+        return new Options(
+                topology, cells, replicas, agents, workers, scale, wan, basePort, folders, replicaSites, resilience);
     }
 }

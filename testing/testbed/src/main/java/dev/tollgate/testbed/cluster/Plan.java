@@ -133,7 +133,7 @@ record Plan(
                 exposure,
                 joined,
                 firstPorts,
-                replicaSites);
+                replicaSites.joining(latest, answer));
     }
 
     /** The topology in force, and the sites and links of this plan that it has never had. Their processes run already. */
@@ -182,7 +182,6 @@ record Plan(
     }
 
     List<Member> members() {
-        return Member.of(
-                replicaSites.applyTo(latest), site -> agents, Member.spread(workers, founding), exposure != null);
+        return Member.of(latest, replicaSites, site -> agents, Member.spread(workers, founding), exposure != null);
     }
 }

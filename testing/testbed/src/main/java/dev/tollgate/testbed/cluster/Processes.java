@@ -3,6 +3,7 @@ package dev.tollgate.testbed.cluster;
 import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.deploy.Folders;
+import dev.tollgate.deploy.ListedRoles;
 import dev.tollgate.worker.Worker;
 import java.io.File;
 import java.io.IOException;
@@ -136,17 +137,29 @@ final class Processes {
         command.add(Jvm.java());
         command.add(mark(node)); // First, since Java reads only the start of a long command line.
         command.add("-D" + Lifetime.ATTACHED_PROPERTY + "=" + (lifetime == Lifetime.ATTACHED));
+        command.add("-D" + ListedRoles.FOLDER_PROPERTY + "=" + folder.root());
         command.add("-Djava.io.tmpdir=" + folder.scratch(node.name()));
         List<Node> serving = ClusterFile.read(folder.root()).serving();
-        long replicas =
-                serving.stream().filter(one -> one.role().equals("replica")).count();
-        command.addAll(Jvm.arguments(node.role(), replicas));
+        long alike = serving.stream()
+                .filter(one -> tunedAs(one).equals(tunedAs(node)))
+                .count();
+        command.addAll(Jvm.arguments(tunedAs(node), alike));
         command.add(node.role().equals(LocalCluster.WAN) ? "emulator" : "node");
         command.addAll(List.of("--config", folder.config(node.name()).toString()));
+<<<<<<< HEAD
         if (node.serves() && !Jvm.affordsRehearsals(node.role(), serving.size())) {
+||||||| constructed merge base
+        if (node.serves() && !Jvm.affordsRehearsals(serving.size())) {
+=======
+        if (node.serves() && !Jvm.affordsRehearsals(tunedAs(node), serving.size())) {
+>>>>>>> 55539368
             command.add("--no-rehearsal");
         }
         return command;
+    }
+
+    private static String tunedAs(Node node) {
+        return node.keepsLog() ? Node.REPLICA : node.role();
     }
 
     private String mark(Node node) {

@@ -4,6 +4,7 @@ import static dev.tollgate.testbed.cluster.LocalCluster.WAN;
 
 import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.deploy.ClusterFile.Node;
+import dev.tollgate.deploy.layout.ArchiveChoice;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Cell;
@@ -15,6 +16,8 @@ import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -51,6 +54,30 @@ final class Setup {
         if (!plan.equals(before)) {
             folder.locked(() -> new Setup(folder).rewire(before, plan));
         }
+    }
+
+    /** Returns whether running replicas must restart. */
+    static boolean useArchive(ClusterFolder folder, ArchiveChoice store) throws IOException, InterruptedException {
+        return folder.locked(() -> {
+            if (store.credentials() != null) {
+                // A temporary file is made for its owner alone.
+                Path draft =
+                        Files.writeString(Files.createTempFile(folder.configs(), ".", ".new"), store.credentials());
+                Files.move(
+                        draft,
+                        folder.configs().resolve(ArchiveChoice.CREDENTIALS_FILE),
+                        StandardCopyOption.ATOMIC_MOVE);
+            }
+            if (store.setting().equals(ArchiveChoice.settingIn(folder.root()))) {
+                return false;
+            }
+            if (store.folder().isPresent()) {
+                Files.createDirectories(store.folder().get());
+            }
+            ClusterFolder.replace(folder.root().resolve(ArchiveChoice.FILE), store.setting());
+            new Setup(folder).writeFiles(readPlan(folder));
+            return true;
+        });
     }
 
     static Plan readPlan(ClusterFolder folder) throws IOException {
@@ -152,10 +179,11 @@ final class Setup {
                 ? readPlan(folder).latest().cells().stream().map(Cell::name).toList()
                 : List.of();
         Files.createDirectories(folder.configs());
+        NodeConfig.Archive archive = ArchiveChoice.settingIn(folder.root());
         for (int i = 0; i < members.size(); i++) {
-            NodeConfig config = wiring.nodes().get(i);
+            NodeConfig config = ArchiveChoice.giveTo(wiring.nodes().get(i), archive);
             Member member = members.get(i);
-            if (member.replica() && !founded.contains(member.cell())) {
+            if (member.replica() && !member.standby() && !founded.contains(member.cell())) {
                 Files.write(folder.ticket(member.name()), new byte[0]);
             }
             ClusterFolder.replace(folder.config(member.name()), config);
@@ -166,8 +194,11 @@ final class Setup {
             String url = "http://" + wiring.wan().control();
             nodes.add(new Node(WAN, WAN, "", "", Node.NO_PID, url, dataDir(WAN)));
         }
-        Map<String, Long> pids = listed().stream().collect(Collectors.toMap(Node::name, Node::pid));
-        nodes.replaceAll(node -> node.withPid(pids.getOrDefault(node.name(), Node.NO_PID)));
+        Map<String, Node> before = listed().stream().collect(Collectors.toMap(Node::name, node -> node));
+        nodes.replaceAll(node -> {
+            Node known = before.getOrDefault(node.name(), node);
+            return node.withPid(known.pid()).withRole(known.role());
+        });
         ClusterFolder.replace(folder.clusterFile(), new ClusterFile(nodes));
         ClusterFolder.replace(folder.planFile(), plan);
         return plan;

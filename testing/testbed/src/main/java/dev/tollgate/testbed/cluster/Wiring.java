@@ -22,6 +22,8 @@ final class Wiring {
     /** Linux has all of 127/8 on loopback, so a gate needs no port of its own. macOS has only 127.0.0.1. */
     static final boolean MANY_LOOPBACK_HOSTS = Ports.canListen("127.1.0.1", 0);
 
+    private static final int MOST_SITES_FULLY_WIRED = 64;
+
     private final Plan plan;
     private final Estate estate;
     private final boolean manyHosts;
@@ -90,7 +92,9 @@ final class Wiring {
                         .map(other -> peer(member, other))
                         .toList(),
                 null,
-                relay(member));
+                relay(member),
+                plan.replicaSites().standbysFor(member, listens.keySet(), estate),
+                null);
     }
 
     private NodeConfig.@Nullable Relay relay(Member member) {
@@ -105,12 +109,17 @@ final class Wiring {
         return new NodeConfig.Relay(exposure.at(member.site()), urls, plan.scale(), exposure.spareUpTo());
     }
 
-    /** Agents talk to one another only over a link. Leaving out the other pairs saves most of a large estate's gates. */
+    /** Agents that share no link talk only about spare. A large estate leaves those pairs out, to save open files. */
     private boolean talks(Member from, Member to) {
         if (from.carriesData() || to.carriesData()) {
             return from.callsAboutWork(to, estate);
         }
-        return !from.equals(to) && (!plan.wan() || from.replica() || to.replica() || from.linkedTo(to, estate));
+        return !from.equals(to)
+                && (!plan.wan()
+                        || estate.siteCount() <= MOST_SITES_FULLY_WIRED
+                        || from.replica()
+                        || to.replica()
+                        || from.linkedTo(to, estate));
     }
 
     private Peer peer(Member from, Member to) {

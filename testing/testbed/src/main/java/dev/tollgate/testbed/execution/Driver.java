@@ -2,8 +2,6 @@ package dev.tollgate.testbed.execution;
 
 import dev.tollgate.client.Reservation;
 import dev.tollgate.model.Actual;
-import dev.tollgate.model.InvalidInputException;
-import dev.tollgate.model.Placement;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.testbed.cluster.Poll;
 import dev.tollgate.testbed.load.ExecutionReport;
@@ -23,7 +21,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -45,9 +42,7 @@ public final class Driver implements Runner, AutoCloseable {
 
     /** Returns once every worker has answered, or after ten seconds without the rest. */
     public Driver(Floor floor, double drainS) throws IOException {
-        if (!(drainS >= 0)) {
-            throw new InvalidInputException("--drain", "must be at least 0.");
-        }
+        Runner.checkDrainS(drainS);
         this.floor = floor;
         this.drainS = drainS;
         tls = floor.security() == null ? null : new Tls(floor.security());
@@ -68,26 +63,22 @@ public final class Driver implements Runner, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Optional<Actual>> run(TraceLine line, Reservation reservation) {
-        return run(
-                line,
-                reservation.placement(),
-                reservation::remaining,
-                () -> reservation.lost().isDone());
+    public CompletableFuture<Optional<Actual>> run(TraceLine line, Reservation reservation, double waitedS) {
+        return run(line, Grant.of(reservation, waitedS));
     }
 
-    /** The work runs for as long as {@code lease} says that it may. Cancelling the result stops it. */
-    CompletableFuture<Optional<Actual>> run(
-            TraceLine line, Placement placement, Supplier<Duration> lease, BooleanSupplier leaseLost) {
-        Run run = new Run(line, placement, lease, new WorkAssignment(line, pool, floor.scale()), scorecard);
+    /** Cancelling the result stops the work. */
+    CompletableFuture<Optional<Actual>> run(TraceLine line, Grant grant) {
+        Run run = new Run(line, grant, new WorkAssignment(line, grant.placement(), pool, floor.scale()), scorecard);
         loop.execute(() -> {
             runs.put(run.key, run);
             run.start();
         });
+        grant.onSpeed().accept(speed -> loop.execute(() -> run.pace(speed)));
         var unused = run.outcome.whenCompleteAsync(
                 (actual, fault) -> {
                     runs.remove(run.key);
-                    run.stop(leaseLost.getAsBoolean());
+                    run.stop();
                 },
                 loop);
         return run.outcome;
@@ -101,7 +92,7 @@ public final class Driver implements Runner, AutoCloseable {
     /** Stops what still runs. */
     @Override
     public ExecutionReport figures() {
-        CompletableFuture.runAsync(() -> List.copyOf(runs.values()).forEach(run -> run.stop(false)), loop)
+        CompletableFuture.runAsync(() -> List.copyOf(runs.values()).forEach(Run::stop), loop)
                 .join();
         meter.read();
         return onLoop(() -> scorecard.report(meter));

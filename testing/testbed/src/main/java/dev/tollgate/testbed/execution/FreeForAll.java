@@ -61,7 +61,7 @@ public final class FreeForAll {
                 .handle((decision, fault) -> decision)
                 .thenCompose(decision -> {
                     if (decision instanceof Decision.Admission admission) {
-                        return driver.run(line, admission.placement(), () -> ROLLING_LEASE, () -> false);
+                        return driver.run(line, Grant.atFullSpeed(admission.placement(), () -> ROLLING_LEASE));
                     }
                     unplaced.incrementAndGet();
                     return CompletableFuture.completedFuture(null);

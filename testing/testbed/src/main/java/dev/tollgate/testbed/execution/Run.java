@@ -4,18 +4,28 @@ import dev.tollgate.model.Actual;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.TraceLine;
+<<<<<<< HEAD
 import dev.tollgate.transport.Connection;
+||||||| constructed merge base
+=======
+import dev.tollgate.spare.Progress;
+import dev.tollgate.testbed.load.Deadlines;
+>>>>>>> 55539368
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.worker.Note;
 import java.io.IOException;
+<<<<<<< HEAD
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+||||||| constructed merge base
+import java.time.Duration;
+=======
+>>>>>>> 55539368
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One query on the workers. Only the driver's loop calls it, but any thread may cancel {@link #outcome}. */
@@ -31,33 +41,39 @@ final class Run {
     private final long startMs = Monotonic.millis();
     private final TraceLine line;
     private final Placement placement;
-    private final Supplier<Duration> lease;
+    private final Grant grant;
     private final WorkAssignment assignment;
     private final Receipts receipts;
     private final Scorecard scorecard;
+<<<<<<< HEAD
     private final Map<WorkerConnection, Integer> notesHeard = new HashMap<>();
+||||||| constructed merge base
+=======
+    private final Progress progress;
+>>>>>>> 55539368
     private long deadlineMs;
     private int handsDone;
     private boolean ended;
     private @Nullable String symptom;
     private long symptomAtMs;
 
-    Run(TraceLine line, Placement placement, Supplier<Duration> lease, WorkAssignment assignment, Scorecard scorecard) {
+    Run(TraceLine line, Grant grant, WorkAssignment assignment, Scorecard scorecard) {
         this.line = line;
-        this.placement = placement;
-        this.lease = lease;
+        this.grant = grant;
+        placement = grant.placement();
         this.assignment = assignment;
         this.scorecard = scorecard;
+        progress = new Progress(placement, 0, 0);
         receipts = new Receipts(assignment.streams());
     }
 
     /**
-     * The running time on an idle estate. A query keeps to its reserved rates there too, so one that crosses a link
-     * takes at least its planned duration.
+     * The running time on an idle estate. A query keeps to its planned rates there too, so one that crosses a link
+     * takes at least as long as its data flows.
      */
-    static double idleS(TraceLine line, Placement placement) {
-        boolean crosses = placement.reserved().kbps().values().stream().anyMatch(kbps -> kbps > 0);
-        return crosses ? Math.max(line.runsS(), line.query().durationS()) : line.runsS();
+    private double idleS() {
+        boolean crosses = placement.needs(line.query()).kbps().values().stream().anyMatch(kbps -> kbps > 0);
+        return crosses ? Math.max(line.runsS(), assignment.streamingS()) : line.runsS();
     }
 
     void start() {
@@ -84,6 +100,13 @@ final class Run {
         });
     }
 
+    void pace(double speed) {
+        if (!ended && speed != progress.speed()) {
+            progress.setSpeed(speed, elapsedS());
+            assignment.hands().forEach(worker -> worker.connection.send(new Note.Pace(key, speed)));
+        }
+    }
+
     /** Notices a lost worker, and passes a renewal on. */
     void watch() {
         long renewedMs = leaseEndMs();
@@ -99,6 +122,7 @@ final class Run {
         }
     }
 
+<<<<<<< HEAD
     /** A note on a connection that has been replaced comes again on its successor. */
     void hear(Note.Progress progress, Connection<Note> from) {
         for (WorkerConnection worker : assignment.hands()) {
@@ -110,12 +134,17 @@ final class Run {
     }
 
     private void judge(Note.Progress progress) {
+||||||| constructed merge base
+    void hear(Note.Progress progress) {
+=======
+    void hear(Note.Progress news) {
+>>>>>>> 55539368
         Receipts.Fault fault = null;
-        if (progress instanceof Note.Sent sent) {
+        if (news instanceof Note.Sent sent) {
             fault = receipts.note(sent);
-        } else if (progress instanceof Note.Arrived arrived) {
+        } else if (news instanceof Note.Arrived arrived) {
             fault = receipts.note(arrived);
-        } else if (progress instanceof Note.Failed failed) {
+        } else if (news instanceof Note.Failed failed) {
             report(failed.why(), failed.why().equals(Note.Failed.BROKEN));
         } else {
             handsDone++;
@@ -124,17 +153,18 @@ final class Run {
             scorecard.fault(fault);
             report(fault.text, fault == Receipts.Fault.SHORT);
         } else if (handsDone == assignment.hands().size() && receipts.complete() && end(true)) {
-            scorecard.finished(elapsedS(), idleS(line, placement));
+            scorecard.finished(elapsedS(), idleS(), isOverdue());
             outcome.complete(Optional.of(actual()));
         }
     }
 
     /** The lease is lost, or the load is ending. */
-    void stop(boolean leaseLost) {
-        if (leaseLost) {
-            fail("the lease was lost");
+    void stop() {
+        String loss = grant.loss().get();
+        if (loss != null) {
+            fail(loss);
         } else if (end(false)) {
-            scorecard.stopped(elapsedS(), idleS(line, placement));
+            scorecard.stopped(elapsedS(), idleS(), isOverdue());
             outcome.cancel(false);
         }
     }
@@ -166,9 +196,19 @@ final class Run {
         ended = true;
         assignment.hands().forEach(worker -> worker.stop(key));
         assignment.release();
-        double durationS = line.query().durationS();
-        scorecard.moved(placement, whole ? durationS : Math.min(durationS, elapsedS()), receipts);
+        double streamingS = assignment.streamingS();
+        scorecard.moved(
+                placement.needs(line.query()),
+                whole ? streamingS : Math.min(streamingS, progress.doneS(elapsedS())),
+                receipts);
         return true;
+    }
+
+    private boolean isOverdue() {
+        Placement.Deadline deadline = placement.deadline();
+        return deadline == null
+                ? elapsedS() > 1.1 * idleS() + 1
+                : grant.waitedS() + elapsedS() > Deadlines.allowedS(line, deadline.finishWithinS());
     }
 
     private boolean lostAWorker() {
@@ -176,7 +216,7 @@ final class Run {
     }
 
     private long leaseEndMs() {
-        return Monotonic.millis() + lease.get().toMillis();
+        return Monotonic.millis() + grant.lease().get().toMillis();
     }
 
     private double elapsedS() {
@@ -186,7 +226,7 @@ final class Run {
     private Actual actual() {
         var inputs = line.query().inputs();
         return new Actual(
-                inputs.stream().mapToDouble(Input::gb).sum(),
+                assignment.gbMoved(inputs.stream().mapToDouble(Input::gb).sum()),
                 inputs.stream().mapToDouble(Input::cores).sum() * line.runsS());
     }
 }

@@ -23,18 +23,18 @@ final class Scorecard {
         this.scale = scale;
     }
 
-    void finished(double tookS, double idleS) {
+    void finished(double tookS, double idleS, boolean overdue) {
         slowdownsPerMille.recordValue(Math.round(1000 * tookS / Math.max(idleS, 0.001)));
-        if (overdue(tookS, idleS)) {
+        if (overdue) {
             late++;
         } else {
             onTime++;
         }
     }
 
-    void stopped(double ranS, double idleS) {
-        if (overdue(ranS, idleS)) {
-            finished(ranS, idleS);
+    void stopped(double ranS, double idleS, boolean overdue) {
+        if (overdue) {
+            finished(ranS, idleS, true);
         } else {
             cutShort++;
         }
@@ -48,12 +48,9 @@ final class Scorecard {
         wrongStreams += fault == Receipts.Fault.SHORT ? 0 : 1;
     }
 
-    /** The plan is read from the reservation, and so does not share a mistake with the streams. */
-    void moved(Placement placement, double seconds, Receipts receipts) {
-        placement
-                .reserved()
-                .kbps()
-                .forEach((link, kbps) -> plannedBytes.merge(link, kbps * 125 * seconds / scale, Double::sum));
+    /** The plan is read from the placement, and so does not share a mistake with the streams. */
+    void moved(Placement.Reserved needs, double seconds, Receipts receipts) {
+        needs.kbps().forEach((link, kbps) -> plannedBytes.merge(link, kbps * 125 * seconds / scale, Double::sum));
         wholeBytes += receipts.wholeBytes();
         wholeStreams += receipts.wholeStreams();
     }
@@ -80,9 +77,5 @@ final class Scorecard {
 
     private double slowdown(double percentile) {
         return slowdownsPerMille.getValueAtPercentile(percentile) / 1e3;
-    }
-
-    private static boolean overdue(double tookS, double idleS) {
-        return tookS > 1.1 * idleS + 1;
     }
 }

@@ -12,26 +12,51 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A placement, dealt out to workers. A part that no one worker has room for is shared among its site's workers. */
+/**
+ * A placement, dealt out to workers. A part that no one worker has room for is shared among its site's workers.
+ * So is a large part that may run on spare, since a site's spare lies with all of its workers.
+ */
 final class WorkAssignment {
+    /** A part is large if it needs more than this share of its site. */
+    private static final double LARGE = 0.002;
+
+    private static final double SHORTEST_S = 0.001;
+
     private record Duties(List<Job.Stream> reads, List<Job.Task> tasks, List<Job.Stream> results) {}
 
     private final TraceLine line;
+    private final double floor;
     private final WorkerPool pool;
     private final double scale;
+    private final double streamingS;
     private final Map<WorkerConnection, Duties> duties = new HashMap<>();
     private final List<Job.Stream> streams = new ArrayList<>();
 
-    WorkAssignment(TraceLine line, WorkerPool pool, double scale) {
+    WorkAssignment(TraceLine line, Placement placement, WorkerPool pool, double scale) {
+        floor = placement.floor();
+        streamingS = placement.deadline() == null ? line.query().durationS() : Math.max(SHORTEST_S, line.runsS());
         this.line = line;
         this.pool = pool;
         this.scale = scale;
+    }
+
+    /**
+     * How long its data flows at the planned rates. With a deadline that is {@code runs_s}, as in {@code replay}, since
+     * a longer time would count against it.
+     */
+    double streamingS() {
+        return streamingS;
+    }
+
+    double gbMoved(double plannedGb) {
+        return plannedGb * (streamingS / line.query().durationS());
     }
 
     /** Books the cores. Call {@link #release} in the end, even if this throws. */
     void deal(Placement.Part part) {
         Input input = line.query().inputs().get(part.input());
         long millicores = (long) (part.share() * input.cores() * 1000);
+<<<<<<< HEAD
         long left = millicores;
         do {
             WorkerConnection worker = millicores == 0 ? pool.anyAt(part.site()) : pool.freestAt(part.site());
@@ -43,10 +68,30 @@ final class WorkAssignment {
             worker.bookedMillicores += taken;
             left -= taken;
         } while (left > 0);
+||||||| constructed merge base
+        long left = millicores;
+        do {
+            WorkerConnection worker = pool.freestAt(part.site());
+            long taken = worker.freeMillicores() > 0 ? Math.min(left, worker.freeMillicores()) : left;
+            double share = millicores == 0 ? part.share() : part.share() * taken / millicores;
+            Job.Stream read = read(part.route(), worker, bytes(share * input.gb()));
+            Job.Stream output = output(part.resultRoute(), worker, bytes(share * input.outputGb()));
+            dutiesOf(worker).tasks.add(new Job.Task(taken, read, output));
+            worker.bookedMillicores += taken;
+            left -= taken;
+        } while (left > 0);
+=======
+        if (floor == 1) {
+            pack(part, millicores);
+        } else {
+            spread(part, millicores);
+        }
+>>>>>>> 55539368
     }
 
     void release() {
-        duties.forEach((worker, its) -> its.tasks.forEach(task -> worker.bookedMillicores -= task.millicores()));
+        duties.forEach(
+                (worker, its) -> its.tasks.forEach(task -> worker.bookedMillicores -= booked(task.millicores())));
     }
 
     Set<WorkerConnection> hands() {
@@ -60,7 +105,43 @@ final class WorkAssignment {
 
     void forEachJob(String key, BiConsumer<WorkerConnection, Job> action) {
         duties.forEach((worker, its) -> action.accept(
-                worker, new Job(key, line.query().durationS(), line.runsS(), its.reads, its.tasks, its.results)));
+                worker, new Job(key, streamingS, line.runsS(), floor, its.reads, its.tasks, its.results)));
+    }
+
+    private void pack(Placement.Part part, long millicores) {
+        long left = millicores;
+        do {
+            WorkerConnection worker = pool.freestAt(part.site());
+            long taken = worker.freeMillicores() > 0 ? Math.min(left, worker.freeMillicores()) : left;
+            assign(part, worker, taken, millicores == 0 ? 1 : (double) taken / millicores);
+            left -= taken;
+        } while (left > 0);
+    }
+
+    private void spread(Placement.Part part, long millicores) {
+        List<WorkerConnection> workers = pool.at(part.site());
+        long site = workers.stream().mapToLong(WorkerConnection::millicores).sum();
+        if (site == 0 || millicores <= LARGE * site) {
+            assign(part, pool.anyAt(part.site()), millicores, 1);
+            return;
+        }
+        for (WorkerConnection worker : workers) {
+            double fraction = (double) worker.millicores() / site;
+            assign(part, worker, (long) (fraction * millicores), fraction);
+        }
+    }
+
+    private void assign(Placement.Part part, WorkerConnection worker, long millicores, double fraction) {
+        Input input = line.query().inputs().get(part.input());
+        double share = part.share() * fraction;
+        Job.Stream read = read(part.route(), worker, bytes(share * input.gb()));
+        Job.Stream output = output(part.resultRoute(), worker, bytes(share * input.outputGb()));
+        dutiesOf(worker).tasks.add(new Job.Task(millicores, read, output));
+        worker.bookedMillicores += booked(millicores);
+    }
+
+    private long booked(long millicores) {
+        return (long) (floor * millicores);
     }
 
     private Job.@Nullable Stream read(List<String> route, WorkerConnection destination, long bytes) {
@@ -105,6 +186,6 @@ final class WorkAssignment {
     }
 
     private long bytes(double gb) {
-        return Math.round(gb * 1e9 / scale);
+        return Math.round(gbMoved(gb) * 1e9 / scale);
     }
 }

@@ -83,6 +83,10 @@ final class WorkerConnection {
         return millicores > 0;
     }
 
+    long millicores() {
+        return millicores;
+    }
+
     long freeMillicores() {
         return millicores - bookedMillicores;
     }

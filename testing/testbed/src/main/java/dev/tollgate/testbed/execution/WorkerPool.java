@@ -69,7 +69,13 @@ final class WorkerPool {
         return there.get(ThreadLocalRandom.current().nextInt(there.size()));
     }
 
+<<<<<<< HEAD
     private List<WorkerConnection> at(String site, Predicate<WorkerConnection> isFit) {
+||||||| constructed merge base
+    private List<WorkerConnection> at(String site) {
+=======
+    List<WorkerConnection> at(String site) {
+>>>>>>> 55539368
         List<WorkerConnection> usable = hands.values().stream()
                 .filter(member -> member.site.equals(site) && member.usable())
                 .filter(isFit)

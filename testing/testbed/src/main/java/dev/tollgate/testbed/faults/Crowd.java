@@ -41,6 +41,7 @@ final class Crowd implements AutoCloseable {
     final ScenarioCalls calls = new ScenarioCalls();
 
     private final Conditions conditions;
+    private final List<Target> targets;
     private final boolean hasTenants;
     private final ClientOptions options;
     private final SiteClients bySite;
@@ -50,6 +51,7 @@ final class Crowd implements AutoCloseable {
 
     Crowd(Conditions conditions, List<Target> targets, Consumer<Exchange> recorder) {
         this.conditions = conditions;
+        this.targets = targets;
         hasTenants = CrowdTenants.areIn(conditions.topology());
         options = ClientOptions.of(Target.urls(targets)).withRecorder(recorder);
         bySite = new SiteClients(conditions.topology(), targets, options.withPatience(Duration.ofSeconds(20)));
@@ -78,6 +80,17 @@ final class Crowd implements AutoCloseable {
     /** One more that shares the record, for the caller to close. */
     TollgateClient newClient() {
         return TollgateClient.connect(options);
+    }
+
+    /** Likewise one for each site, which calls only these nodes. */
+    SiteClients newSiteClients(List<Target> nodes) {
+        return new SiteClients(conditions.topology(), nodes, options.withPatience(Duration.ofSeconds(30)));
+    }
+
+    /** Likewise one for each site, whose holders follow their speeds. */
+    SiteClients newFollowingClients() {
+        return new SiteClients(
+                conditions.topology(), targets, options.withFollowSpeeds(true).withPatience(Duration.ofSeconds(20)));
     }
 
     /** The queries whose submission has ended. */

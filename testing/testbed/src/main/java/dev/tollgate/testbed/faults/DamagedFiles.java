@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 /** A script in which a replica starts with one wrong bit in a file, and must be rid of it without help. */
 final class DamagedFiles {
     private static final String LOG = "log_inprogress_.*";
-    private static final List<String> KINDS = List.of("ledger\\.smile", "checksums\\.smile", ".*\\.sst", LOG);
+    private static final List<String> KINDS = List.of(
+            "ledger\\.smile", "checksums\\.smile", "history\\.smile", "open-segment", ".*\\.ids", ".*\\.events", LOG);
 
     /** A file, and what it held up to the end of its damaged byte. */
     private record Flip(Path file, byte[] start) {
@@ -43,7 +44,7 @@ final class DamagedFiles {
             Node leader = stage.leader(cell);
             Poll.await(Stage.EVENTUALLY, () -> {
                 fillLog(stage, steps, cell);
-                return hasCheckpoint(leader);
+                return hasCheckpoint(leader) && has(leader, kind);
             });
             Fault killed = stage.saboteur.kill(List.of(leader));
             Flip flip = flip(stage, leader, kind);
@@ -79,11 +80,15 @@ final class DamagedFiles {
     }
 
     private static boolean hasCheckpoint(Node replica) throws IOException {
-        try (Stream<Path> folders = Files.find(
+        return has(replica, "sm/\\d+_\\d+");
+    }
+
+    private static boolean has(Node replica, String kind) throws IOException {
+        try (Stream<Path> found = Files.find(
                 Path.of(replica.dataDir(), "raft"),
-                3,
-                (path, unused) -> path.toString().matches(".*/sm/\\d+_\\d+"))) {
-            return folders.findAny().isPresent();
+                4,
+                (path, unused) -> path.toString().matches(".*/" + kind))) {
+            return found.findAny().isPresent();
         } catch (UncheckedIOException changedMeanwhile) {
             return false;
         }

@@ -200,11 +200,11 @@ final class Failovers {
                         .thenCompose(got -> got.complete(null)));
     }
 
-    private static Query smallQueryAt(Stage stage, String site) {
+    static Query smallQueryAt(Stage stage, String site) {
         return stage.claim(stage.estate.resource(stage.estate.resourceIndex(site)), SMALL_SHARE, site);
     }
 
-    private static void awaitPreferredLeader(Stage stage, Cell cell) throws IOException, InterruptedException {
+    static void awaitPreferredLeader(Stage stage, Cell cell) throws IOException, InterruptedException {
         Poll.await(
                 Stage.EVENTUALLY,
                 () -> stage.leader(cell).site().equals(cell.replicaSites().get(0)));

@@ -75,6 +75,11 @@ final class Saboteur {
         return inForce(what, lost, outage, () -> cluster.wan().heal(cuts));
     }
 
+    /** For a fault that puts nothing out of reach. */
+    Fault inForce(String what, Fault undo) {
+        return inForce(what, List.<String>of(), Outage::ofSite, undo);
+    }
+
     private <T> Fault inForce(String what, List<T> lost, OutageOf<T> outage, Fault undo) {
         Instant from = ClientClock.now();
         log.accept(what);

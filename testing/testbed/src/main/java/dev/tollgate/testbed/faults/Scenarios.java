@@ -27,6 +27,19 @@ public final class Scenarios {
                     Scenarios::withThree,
                     SlowDisks::play),
             new Scenario(
+                    "sick-leaders",
+                    "every disk is slow, then only the leader's, and then a leader is short of CPU",
+                    Sickness::sickLeaders),
+            new Scenario(
+                    "full-disks",
+                    "the leader's disk is nearly full, and then every disk of its cell",
+                    Sickness::fullDisks),
+            new Scenario(
+                    "archive",
+                    "an archive is added, and its folder and the leaders are lost during uploads",
+                    ArchiveOutages::inAFolder),
+            new Scenario("archive-s3", "the same with a real S3 server, which is killed", ArchiveOutages::inS3),
+            new Scenario(
                     "damaged-files",
                     "a bit flips in a log, a checkpoint and a table of the history",
                     Scenarios::withThree,
@@ -64,6 +77,11 @@ public final class Scenarios {
             new Scenario("fence", "a cell dies with loans, and is fenced", Contention::fence),
             new Scenario("gone-back", "every node is killed, and one cell starts on old disks", Successions::goneBack),
             new Scenario("rebuilt", "a region is destroyed, and rebuilt under a new cell", Successions::rebuilt),
+            new Scenario(
+                    "restored",
+                    "a cell is restored from its archive, and then its old replicas come back",
+                    NineSites.with(),
+                    Restoration::play),
             new Scenario("added", "a region is added, and sites move between cells", Successions::added),
             new Scenario(
                     "tenants",
@@ -121,6 +139,16 @@ public final class Scenarios {
                     NineSites.apart(NineSites.FAR_MS, TenantLosses.GUARANTEE),
                     TenantLosses::farGuarantee),
             new Scenario(
+                    "spare",
+                    "queries run on spare while leaders, agents and their holders' nodes fail",
+                    NineSites.with(),
+                    SpareUnderFaults::play),
+            new Scenario(
+                    "borrowing",
+                    "cells are lost while teams borrow an idle guarantee for preemptible work",
+                    Borrowing.estate(),
+                    Borrowing::play),
+            new Scenario(
                     "grab",
                     "a cell at each site, all wanting five times one cheap link",
                     asked -> withThree(asked).withCellAtEachSite(),
@@ -134,10 +162,40 @@ public final class Scenarios {
             new Scenario(
                     "calm", "nothing fails, and the waits are timed", Conditions::withPlainValues, Failovers::calm),
             new Scenario(
+                    "calm-regions",
+                    "the same, with replicas that are placed to outlive a region",
+                    Replacements::overRegions,
+                    Failovers::calm),
+            new Scenario(
+                    "standbys",
+                    "three machines of one cell die for good, one after another, and standbys take their places",
+                    Replacements::forDeadMachines,
+                    Replacements::deadMachines),
+            new Scenario(
+                    "lost-region",
+                    "a region is destroyed, its cell goes on in the others, and standbys restore five voters",
+                    Replacements::forALostRegion,
+                    Replacements::lostRegion),
+            new Scenario(
                     "failover",
                     "20 leaders are killed at four times the traffic",
                     asked -> asked.withRateTimes(4).withPlainValues(),
                     Failovers::killedLeaders),
+            new Scenario(
+                    "overload",
+                    "a cell gets ten times its peak for 20 s, from clients that retry",
+                    Overloads::onOneCell,
+                    Overloads::tenTimesThePeak),
+            new Scenario(
+                    "busy-leader",
+                    "a leader is killed at 70% of its cell's peak",
+                    Overloads::onOneCell,
+                    stage -> Overloads.lossNearThePeak(stage, false)),
+            new Scenario(
+                    "busy-site",
+                    "likewise, but its whole site loses power",
+                    Overloads::onOneCell,
+                    stage -> Overloads.lossNearThePeak(stage, true)),
             new Scenario(
                     "each-site",
                     "each site is lost in turn, while the others hold short leases",

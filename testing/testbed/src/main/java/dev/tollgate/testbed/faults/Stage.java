@@ -74,8 +74,7 @@ final class Stage {
         cluster.join(answer);
         cluster.start(line -> {});
         nodes = cluster.nodes().serving().stream()
-                .filter(node ->
-                        !(node.role().equals("replica") && answer.fencedCells().contains(node.cell())))
+                .filter(node -> !(node.keepsLog() && answer.fencedCells().contains(node.cell())))
                 .toList();
     }
 
@@ -128,7 +127,7 @@ final class Stage {
 
     List<Node> replicas(Cell cell) {
         return nodes.stream()
-                .filter(node -> node.role().equals("replica") && node.cell().equals(cell.name()))
+                .filter(node -> node.keepsLog() && node.cell().equals(cell.name()))
                 .toList();
     }
 

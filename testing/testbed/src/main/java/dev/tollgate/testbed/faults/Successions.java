@@ -28,7 +28,7 @@ import java.util.stream.IntStream;
 /** Scripts in which a cell's place is taken: by its own past, by a new cell, or by a neighbour. */
 final class Successions {
     /** The longest lease that the scripts take, and so the operator's true word. */
-    private static final int LEASE_S = 30;
+    static final int LEASE_S = 30;
 
     private static final double QUOTA_CORES = 100;
     private static final long WINDOW_US = 10_000_000;
@@ -196,7 +196,7 @@ final class Successions {
         stage.verdict.target(throughout, "the other cells admitted in every 10 s: " + rest.figures());
     }
 
-    private static Reservation take(Stage stage, Supplier<Query> claims) throws IOException {
+    static Reservation take(Stage stage, Supplier<Query> claims) throws IOException {
         long deadlineUs = ClientClock.micros() + Stage.EVENTUALLY.toMillis() * 1000;
         while (ClientClock.micros() < deadlineUs) {
             Reservation reservation =
@@ -208,11 +208,11 @@ final class Successions {
         throw new IOException("never admitted: " + claims.get());
     }
 
-    private static Resource compute(Stage stage, String site) {
+    static Resource compute(Stage stage, String site) {
         return stage.estate.resource(stage.estate.resourceIndex(site));
     }
 
-    private static int statusOf(Supplier<?> call) {
+    static int statusOf(Supplier<?> call) {
         try {
             var unused = call.get();
             return 200;
@@ -221,7 +221,7 @@ final class Successions {
         }
     }
 
-    private static double secondsSince(long us) {
+    static double secondsSince(long us) {
         return (ClientClock.micros() - us) / 1e6;
     }
 }

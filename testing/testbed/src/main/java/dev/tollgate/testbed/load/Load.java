@@ -44,30 +44,32 @@ public final class Load {
             FreshIds ids = new FreshIds(reader, options.idTag);
             LoadTally tally;
             try (Evidence recorder = new Evidence(audit, options.record);
-                    SiteClients clients =
-                            new SiteClients(topology, options.targets, options.client.withRecorder(recorder))) {
-                tally = drive(trace, clients, ids);
+                    SiteClients clients = new SiteClients(
+                            topology,
+                            options.targets,
+                            options.client.withRecorder(recorder).withFollowSpeeds(true))) {
+                tally = drive(trace, clients, ids, new Deadlines(topology));
             }
             options.progress.accept("Auditing...");
             return tally.report(audit.finish(history, options.outages.get()), ids);
         }
     }
 
-    private LoadTally drive(Iterator<TraceLine> trace, SiteClients clients, FreshIds ids) {
+    private LoadTally drive(Iterator<TraceLine> trace, SiteClients clients, FreshIds ids, Deadlines deadlines) {
         TraceLine line = trace.hasNext() ? trace.next() : null;
         if (line != null) {
             connect(clients, line.query());
         }
         awaitStart();
-        Run run = new Run(clients);
+        Run run = new Run(clients, deadlines);
         try {
             while (line != null && line.atS() < options.seconds && !stopped) {
                 run.send(new TraceLine(line.atS(), line.runsS(), ids.rename(line.query())));
                 line = trace.hasNext() ? trace.next() : null;
             }
-            run.await(() -> stopped || run.traffic.allDecided(), POLL_US);
+            run.await(() -> stopped || run.traffic.onlyDeadlinesWait(), POLL_US);
             double drainedUs = ClientClock.micros() + options.runner.drainS() * 1e6;
-            run.await(() -> stopped || run.traffic.running() == 0 || ClientClock.micros() >= drainedUs, POLL_US);
+            run.await(() -> stopped || run.traffic.allEnded() || ClientClock.micros() >= drainedUs, POLL_US);
         } finally {
             run.end();
         }
@@ -92,11 +94,13 @@ public final class Load {
 
     /** The part of a load that is timed. */
     private final class Run {
-        final LoadTally tally = new LoadTally(options);
+        final LoadTally tally;
         final Traffic traffic;
-        private long nextProgressUs = tally.startUs() + PROGRESS_US;
+        private long nextProgressUs;
 
-        Run(SiteClients clients) {
+        Run(SiteClients clients, Deadlines deadlines) {
+            tally = new LoadTally(options, deadlines);
+            nextProgressUs = tally.startUs() + PROGRESS_US;
             traffic = new Traffic(clients, options, tally);
         }
 

@@ -27,7 +27,7 @@ public final class LoadOptions {
     @Nullable
     Instant startAt;
 
-    Runner runner = Runner.WAIT;
+    Runner runner = Runner.waiting(0);
     Supplier<List<Outage>> outages = List::of;
     Consumer<String> progress = line -> {};
 

@@ -35,6 +35,7 @@ public record LoadReport(
         @Nullable Long bytesMoved,
         @Nullable Double onTimePercent,
         @Nullable ExecutionReport execution,
+        @Nullable DeadlineReport deadlines,
         Timed timed,
         List<Second> seconds,
         AuditReport audit) {
@@ -79,6 +80,9 @@ public record LoadReport(
         }
         if (execution != null) {
             lines.addAll(execution.lines());
+        }
+        if (deadlines != null) {
+            lines.addAll(deadlines.lines());
         }
         errors.forEach((message, count) -> lines.add("%,d calls failed: %s".formatted(count, message)));
         lines.addAll(audit.lines());

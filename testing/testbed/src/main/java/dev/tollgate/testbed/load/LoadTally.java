@@ -14,6 +14,7 @@ import org.HdrHistogram.Histogram;
 final class LoadTally {
     private static final int MOST_KINDS_OF_ERROR = 10;
 
+    final Deadlines deadlines;
     private final LoadOptions options;
     private final Histogram waitsUs = new Histogram(3);
     private final Histogram recentWaitsUs = new Histogram(3);
@@ -38,7 +39,8 @@ final class LoadTally {
     private double valueAdmitted;
     private double usd;
 
-    LoadTally(LoadOptions options) {
+    LoadTally(LoadOptions options, Deadlines deadlines) {
+        this.deadlines = deadlines;
         this.options = options;
     }
 
@@ -135,6 +137,7 @@ final class LoadTally {
                 figures == null ? null : figures.bytesMoved(),
                 figures == null ? null : figures.onTimePercent(),
                 figures,
+                deadlines.report(),
                 new LoadReport.Timed(
                         timedDecisions,
                         timedAdmitted,

@@ -7,6 +7,7 @@ import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.testbed.load.Deadlines.Ending;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,11 +32,15 @@ final class Traffic {
     private final Set<String> undecided = ConcurrentHashMap.newKeySet();
     /** Their leases are meant to end. */
     private final Set<String> beingReplaced = ConcurrentHashMap.newKeySet();
+    /** Undecided too. They may wait for as long as their deadlines allow, which is no reason to go on. */
+    private final AtomicInteger withDeadlines = new AtomicInteger();
 
     private final Map<Reservation, CompletableFuture<Optional<Actual>>> running = new ConcurrentHashMap<>();
     private final Queue<Abandoned> abandoned = new ConcurrentLinkedQueue<>();
     /** Calls that have been made, and whose answers have not been dealt with. */
     private final AtomicInteger open = new AtomicInteger();
+
+    private volatile boolean ending;
 
     Traffic(SiteClients clients, LoadOptions options, LoadTally tally) {
         this.clients = clients;
@@ -51,8 +56,12 @@ final class Traffic {
         return undecided.size();
     }
 
-    boolean allDecided() {
-        return undecided.isEmpty();
+    boolean onlyDeadlinesWait() {
+        return undecided.size() <= withDeadlines.get();
+    }
+
+    boolean allEnded() {
+        return undecided.isEmpty() && running.isEmpty();
     }
 
     boolean quiet() {
@@ -66,15 +75,23 @@ final class Traffic {
         if (query.replaces() != null) {
             beingReplaced.add(query.replaces());
         }
+        int deadlines = tally.deadlines.finishWithinS(query) == null ? 0 : 1;
+        withDeadlines.addAndGet(deadlines);
         follow(
                 clients.of(query.id()).reserveShared(query),
                 reservation -> {
                     tally.decided(query, reservation.record().decision(), dueUs, running.size());
-                    if (reservation.record().held()) {
-                        run(line, reservation);
-                    } else if (query.replaces() != null) {
-                        beingReplaced.remove(query.replaces());
+                    if (reservation.preempted()) {
+                        judge(line, Ending.GAVE_UP, 0, dueUs);
+                    } else if (reservation.record().held()) {
+                        run(line, reservation, dueUs);
+                    } else {
+                        if (query.replaces() != null) {
+                            beingReplaced.remove(query.replaces());
+                        }
+                        judge(line, ending ? Ending.STOPPED : Ending.REFUSED, 0, dueUs);
                     }
+                    withDeadlines.addAndGet(-deadlines);
                     undecided.remove(query.id());
                 },
                 fault -> {
@@ -82,11 +99,14 @@ final class Traffic {
                     if (fault.getCause() instanceof TollgateException refusal && refusal.status() == 0) {
                         cancel(query.id());
                     }
+                    judge(line, Ending.FAILED, 0, dueUs);
+                    withDeadlines.addAndGet(-deadlines);
                     undecided.remove(query.id());
                 });
     }
 
     void cancelUndecided() {
+        ending = true;
         List.copyOf(undecided).forEach(this::cancel);
     }
 
@@ -114,7 +134,8 @@ final class Traffic {
         return open.get() > 0 || !abandoned.isEmpty();
     }
 
-    private void run(TraceLine line, Reservation reservation) {
+    private void run(TraceLine line, Reservation reservation, long dueUs) {
+        double floor = reservation.placement().floor();
         if (Math.floorMod(line.query().id().hashCode() * 0x9E3779B1, 10_007) < options.abandonPercent * 100.07) {
             reservation.abandon();
             // Twice the allowance, so that seconds without a prompt answer do not spoil the evidence.
@@ -122,21 +143,40 @@ final class Traffic {
             abandoned.add(new Abandoned(reservation.id(), ClientClock.micros() + allowedUs));
             return;
         }
-        CompletableFuture<Optional<Actual>> work = options.runner.run(line, reservation);
+        CompletableFuture<Optional<Actual>> work = options.runner.run(line, reservation, sinceS(dueUs));
         running.put(reservation, work);
         var unusedLoss = reservation.lost().thenRun(() -> {
-            if (!beingReplaced.remove(reservation.id())) {
+            if (!beingReplaced.contains(reservation.id()) && !reservation.gaveUp() && !reservation.preempted()) {
                 tally.lostLease();
             }
             work.cancel(false);
         });
         var unusedEnd = work.whenComplete((actual, cutShort) -> {
+            judge(line, cutShort == null ? Ending.FINISHED : whyCutShort(reservation, work), floor, dueUs);
             follow(
                     cutShort == null ? reservation.complete(actual.orElse(null)) : reservation.cancel(),
                     record -> {},
                     tally::error);
             running.remove(reservation);
         });
+    }
+
+    private Ending whyCutShort(Reservation reservation, CompletableFuture<?> work) {
+        if (beingReplaced.remove(reservation.id())) {
+            return Ending.REPLACED;
+        }
+        if (reservation.gaveUp() || reservation.preempted()) {
+            return Ending.GAVE_UP;
+        }
+        return work.isCancelled() && !reservation.lost().isDone() ? Ending.STOPPED : Ending.FAILED;
+    }
+
+    private void judge(TraceLine line, Ending how, double floor, long dueUs) {
+        tally.deadlines.judge(line, how, floor, sinceS(dueUs));
+    }
+
+    private static double sinceS(long thenUs) {
+        return (ClientClock.micros() - thenUs) / 1e6;
     }
 
     private void cancel(String id) {

@@ -56,6 +56,14 @@ class WiringTest {
     }
 
     @Test
+    void everyNodeCanAskEverySiteForSpare() {
+        for (NodeConfig node : wiring(Options.of(TOPOLOGY).withAgents(2), true).nodes()) {
+            assertThat(node.peers().stream().filter(peer -> peer.role() == NodeConfig.Role.AGENT))
+                    .hasSize(node.role() == NodeConfig.Role.AGENT ? 23 : 24);
+        }
+    }
+
+    @Test
     void gatesTakeNoPortsWhereLoopbackHasManyHosts() {
         assertThat(wiring(Options.of(TOPOLOGY), true).portCount()).isEqualTo(1 + 15 * 3 + 12 * 2);
     }

@@ -89,7 +89,7 @@ class DeployedWorkersTest {
         }
 
         try (Driver driver = new Driver(Floor.in(kit, null), 0)) {
-            driver.run(Chain.query(10, 0.3, 0.3), Chain.PLACEMENT, () -> Duration.ofSeconds(30), () -> false)
+            driver.run(Chain.query(10, 0.3, 0.3), Grant.atFullSpeed(Chain.PLACEMENT, () -> Duration.ofSeconds(30)))
                     .join();
             assertThat(driver.figures().bytesMoved()).isEqualTo(Chain.BYTES);
             assertThat(driver.figures().streamsChecked())

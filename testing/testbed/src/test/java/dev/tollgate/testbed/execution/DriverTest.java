@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.ports.Ports;
 import dev.tollgate.testbed.cluster.Poll;
@@ -20,7 +21,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.DoubleConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -29,6 +33,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Real workers in this process, with a link from a to b that can be made to lie. */
 @Timeout(120)
@@ -97,6 +103,39 @@ class DriverTest {
     }
 
     @Test
+    void workAndBytesGoNoFasterThanTheSpeedThatIsGiven() throws Exception {
+        Placement onSpare = new Placement(
+                Chain.PLACEMENT.parts(),
+                new Placement.Reserved(Map.of(), Map.of()),
+                0,
+                0,
+                new Placement.Deadline(1000, 1, 0.3));
+        AtomicReference<DoubleConsumer> speed = new AtomicReference<>();
+        CompletableFuture<?> work = driver.run(
+                Chain.query(4, 0.3, 0.3), new Grant(onSpare, 0, () -> Duration.ofMinutes(1), () -> null, speed::set));
+        Thread.sleep(700);
+        assertThat(work).isNotDone();
+        assertThat(link.bytes.get()).as("headers only").isLessThan(1000);
+        long startNanos = System.nanoTime();
+        speed.get().accept(0.25);
+        work.join();
+        assertThat(System.nanoTime() - startNanos).isGreaterThan(1_190_000_000);
+        assertThat(driver.figures().bytesMoved()).isEqualTo(Chain.BYTES);
+        assertThat(driver.figures().onTime())
+                .as("slow, but within its deadline")
+                .isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1000, 1, 1100", "0.2, 0.4, 2200000"})
+    void withADeadlineDataFlowsAtThePlannedRatesForAsLongAsTheQueryRuns(double durationS, double runsS, long bytes) {
+        Placement timed = Chain.PLACEMENT.withDeadline(new Placement.Deadline(2000, 1, runsS));
+        driver.run(Chain.query(4, durationS, runsS), Grant.atFullSpeed(timed, () -> Duration.ofMinutes(1)))
+                .join();
+        assertThat(driver.figures().bytesMoved()).isEqualTo(bytes);
+    }
+
+    @Test
     void aWorkerStopsByItselfWhenRenewalsStop() throws Exception {
         long lastRenewalNanos = System.nanoTime() + 3_000_000_000L;
         CompletableFuture<?> work = run(
@@ -144,7 +183,7 @@ class DriverTest {
     }
 
     private CompletableFuture<?> run(TraceLine line, Supplier<Duration> lease) {
-        return driver.run(line, Chain.PLACEMENT, lease, () -> false);
+        return driver.run(line, Grant.atFullSpeed(Chain.PLACEMENT, lease));
     }
 
     private NodeConfig config(int index) {

@@ -39,10 +39,17 @@ record AdviceFindings(
     Advice advice(
             List<Chosen> chosen, List<Copy> spared, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted) {
         List<String> notes = notes();
+<<<<<<< HEAD
         if (spanS >= Advice.WHOLE_DAY_S && !bearsMonth(today)) {
             notes.add("One transfer or one pause is over a tenth of the trace, so it cannot bear a figure for a month."
                     + " The copies pay for themselves only if such traffic recurs. Use a longer trace.");
         }
+||||||| constructed merge base
+=======
+        if (today.summary.timeliness() != null) {
+            notes.add("Queries have deadlines, so one that gives up or ends late counts as refused, not as admitted.");
+        }
+>>>>>>> 55539368
         List<Copy> unsized = Copying.unsized(catalog);
         boolean afresh = unsized.size() == catalog.copies().size();
         if (!unsized.isEmpty()) {
@@ -70,7 +77,7 @@ record AdviceFindings(
         } else if (afresh ? loss(predicted) >= loss(today) : isWorse(predicted, today)) {
             notes.add("The gain did not hold on traffic that the copies were not chosen for. Use a longer trace.");
         }
-        long refusals = predicted.summary.queries() - predicted.summary.admitted();
+        long refusals = predicted.summary.missed();
         if (refusals > 0 && refusals < ENOUGH_REFUSALS) {
             notes.add(
                     "The predicted refusals rest on only " + refusals + " queries. A longer trace would firm them up.");

@@ -7,7 +7,6 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
-import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayOptions;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,8 +68,13 @@ public final class Advisor {
     }
 
     public Advice advise() {
+<<<<<<< HEAD
         Replay.refuseDeadlines(trace, Estate.of(topology));
         Copying.checkFeeds(graph.estate, catalog);
+||||||| constructed merge base
+        Replay.refuseDeadlines(trace, Estate.of(topology));
+=======
+>>>>>>> 55539368
         Map<String, Dataset> datasets = Dataset.readBy(trace, catalog, diskGb);
         if (datasets.isEmpty()) {
             throw new InvalidInputException(
@@ -83,11 +87,12 @@ public final class Advisor {
         for (int round = 1; round <= ROUNDS; round++) {
             CopiesTrial trial = trial(List.of(round == 1 ? catalog : with(chosen)));
             rounds.add(trial);
-            progress.accept("Round %d of %d: %.3f%% of the value refused with %,d copies"
+            progress.accept("Round %d of %d: %.3f%% of the value %s with %,d copies"
                     .formatted(
                             round,
                             ROUNDS,
-                            trial.summary.refusedPercent(),
+                            trial.summary.missedPercent(),
+                            trial.summary.missWord(),
                             round == 1 ? catalog.copies().size() : chosen.size()));
             priced = price(tasks, new Random(round));
             chosen = select(priced, spanS);

@@ -13,6 +13,7 @@ import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replay.ReplaySummary;
+import dev.tollgate.replay.Timeliness;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -26,6 +27,8 @@ final class CopiesTrial implements ReplayObserver {
     final ReplaySummary summary;
     final double upkeepUsdPerDay;
     final Bills bills;
+
+    /** With that of the queries which gave up or ended late. */
     double refusedValue;
 
     private final Set<String> refused = new HashSet<>();
@@ -57,24 +60,34 @@ final class CopiesTrial implements ReplayObserver {
     }
 
     @Override
+<<<<<<< HEAD
     public void decided(TraceLine line, Decision decision, double billedUsd, double atS) {
         bills.add(line, decision, billedUsd);
+||||||| constructed merge base
+    public void decided(TraceLine line, Decision decision, double atS) {
+        bills.add(line, decision);
+=======
+    public void decided(TraceLine line, Decision decision, double atS) {
+        bills.offered(line);
+>>>>>>> 55539368
         if (decision instanceof Decision.Rejection) {
             refused.add(decision.id());
             refusedValue += line.query().value();
-        } else if (decision instanceof Decision.Admission admission) {
-            countReads(line, admission.placement());
         }
     }
 
-    private void countReads(TraceLine line, Placement placement) {
+    @Override
+    public void ended(TraceLine line, Placement placement, double doneS, double atS) {
+        boolean onTime = Timeliness.isOnTime(line, placement, doneS, atS);
+        bills.ended(line, placement, doneS, onTime);
+        refusedValue += onTime ? 0 : line.query().value();
         for (Placement.Part part : placement.parts()) {
             Input input = line.query().inputs().get(part.input());
             gbReadByTableAndSite.merge(
                     List.of(
                             Catalog.normal(TableNames.of(line.query(), input)),
                             part.route().get(0)),
-                    part.share() * input.gb(),
+                    part.share() * input.gb() * Timeliness.shareDone(line, doneS),
                     Double::sum);
         }
     }

@@ -210,10 +210,12 @@ public final class Excerpt {
         return Math.max(1, spanS);
     }
 
+    /** A query with a deadline may run as slowly as its planned time just allows. */
     private double longestStayS(TraceLine line) {
         Query query = line.query();
         TenantLimit rules = estate.rulesOf(query.tenant());
-        return rules.maxWaitS(query) + line.runsS();
+        Double withinS = rules.finishWithinS(query);
+        return rules.longestWaitS(query) + line.runsS() * (withinS == null ? 1 : withinS / query.durationS());
     }
 
     /**

@@ -4,7 +4,8 @@ import dev.tollgate.model.BillingPeriod;
 import java.util.List;
 
 /**
- * What a replay's traffic costs and loses, over the trace or over a month.
+ * What a replay's traffic costs and loses, over the trace or over a month. A query that gives up or ends late counts as
+ * refused.
  *
  * @param usd the queries' bills, and the upkeep of copies
  * @param refusedPercent of the value

@@ -3,7 +3,9 @@ package dev.tollgate.analysis.bound;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.replay.Timeliness;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -36,10 +38,21 @@ final class Bids {
     Bid of(TraceLine line) {
         Query query = line.query();
         estate.checkSites(query);
-        Bid.Work[] works =
-                together(query).stream().map(inputs -> work(query, inputs)).toArray(Bid.Work[]::new);
+        TenantLimit rules = estate.rulesOf(query.tenant());
+        Double finishWithinS = rules.finishWithinS(query);
+        boolean mayPause = finishWithinS != null && query.mayBeSlowed();
+        double slackS = finishWithinS == null
+                ? Double.POSITIVE_INFINITY
+                : Math.max(0, finishWithinS - line.runsS()) + Timeliness.GRACE_S;
+        double waitS = mayPause ? slackS : Math.min(slackS, rules.longestWaitS(query) + delayS);
+        // It may pause until the estate is idle, so it competes with nobody.
+        boolean hasForever = finishWithinS == null && query.mayBeSlowed() && estate.isPreemptible(query);
+        Bid.Work[] works = together(query).stream()
+                .filter(inputs -> !hasForever)
+                .map(inputs -> work(query, inputs, mayPause))
+                .toArray(Bid.Work[]::new);
         int resultRoutes = query.resultSite() == null ? -1 : routes(query.resultSite(), false, null);
-        return new Bid(query.value(), line.atS(), query.maxWaitS() + delayS, line.runsS(), resultRoutes, works);
+        return new Bid(query.value(), line.atS(), waitS, mayPause, line.runsS(), resultRoutes, works);
     }
 
     /** In the order of their indexes. */
@@ -59,7 +72,7 @@ final class Bids {
         return sets.values();
     }
 
-    private Bid.Work work(Query query, List<Input> inputs) {
+    private Bid.Work work(Query query, List<Input> inputs, boolean maySlow) {
         double kbpsPerGb = KBIT_PER_GB / query.durationS();
         double millicores = 0;
         double outputGb = 0;
@@ -75,7 +88,7 @@ final class Bids {
             }
         }
         boolean whole = query.singleSite() || !inputs.get(0).splittable();
-        long least = whole ? (long) millicores : millicores > 0 ? 1 : 0;
+        long least = whole && !maySlow ? (long) millicores : millicores > 0 ? 1 : 0;
         int[] sites =
                 siteLists.computeIfAbsent(new SiteRule(query.computeSites(), siteSizes.ceiling(least)), this::sites);
         return new Bid.Work(millicores, outputGb * kbpsPerGb, sites, reads.toArray(Bid.Read[]::new));

@@ -3,10 +3,8 @@ package dev.tollgate.analysis.bound;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Link;
-import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TraceLine;
-import dev.tollgate.replay.Replay;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -61,14 +59,21 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
     }
 
     public Bound bound(Estate estate, List<TraceLine> offers, Progress progress) {
+<<<<<<< HEAD
         Replay.refuseDeadlines(offers, estate);
         List<TraceLine> trace = untilReplaced(offers.stream()
                 .map(line -> withTenantsWait(line.withWaitLeft(estate), estate))
                 .toList());
+||||||| constructed merge base
+        Replay.refuseDeadlines(offers, estate);
+        List<TraceLine> trace = untilReplaced(
+                offers.stream().map(line -> withTenantsWait(line, estate)).toList());
+=======
+>>>>>>> 55539368
         Bids maker = new Bids(estate, delayS);
-        Bid[] bids = trace.stream().map(maker::of).toArray(Bid[]::new);
+        Bid[] bids = bidsOf(offers, maker);
         long cellsPerSlot = (maker.routes().size() + 1L) * estate.siteCount() + 4L * estate.resourceCount();
-        Slots slots = Slots.covering(trace, delayS, slotS, (int) (MOST_CELLS / cellsPerSlot));
+        Slots slots = Slots.covering(List.of(bids), slotS, (int) (MOST_CELLS / cellsPerSlot));
         Market market = new Market(estate, slots, bids, maker.routes());
         double offered = Arrays.stream(bids).mapToDouble(Bid::value).sum();
 
@@ -98,8 +103,7 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
                 enlargements(estate, worth));
     }
 
-    /** A query that is replaced holds its room at least from its latest start until its replacement comes. */
-    private List<TraceLine> untilReplaced(List<TraceLine> trace) {
+    private static Bid[] bidsOf(List<TraceLine> trace, Bids maker) {
         Map<String, Double> replacedAtS = new HashMap<>();
         Map<String, String> latestInPlaceOf = new HashMap<>();
         for (TraceLine line : trace) {
@@ -110,19 +114,9 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
             }
         }
         return trace.stream()
-                .map(line -> {
-                    double untilS = replacedAtS.getOrDefault(line.query().id(), Double.POSITIVE_INFINITY);
-                    double heldS =
-                            Math.max(0, untilS - line.atS() - line.query().maxWaitS() - delayS);
-                    return heldS < line.runsS() ? new TraceLine(line.atS(), heldS, line.time(), line.query()) : line;
-                })
-                .toList();
-    }
-
-    private static TraceLine withTenantsWait(TraceLine line, Estate estate) {
-        Query query = line.query();
-        double waitS = estate.rulesOf(query.tenant()).maxWaitS(query);
-        return waitS == query.maxWaitS() ? line : line.withQuery(query.withMaxWaitS(waitS));
+                .map(line -> maker.of(line)
+                        .replacedAt(replacedAtS.getOrDefault(line.query().id(), Double.POSITIVE_INFINITY)))
+                .toArray(Bid[]::new);
     }
 
     private static double sumOverSlots(double[][] prices, int resource) {

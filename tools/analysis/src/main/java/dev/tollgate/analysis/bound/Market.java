@@ -5,9 +5,9 @@ import dev.tollgate.analysis.bound.Slots.Span;
 import dev.tollgate.model.Estate;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The trace with prices in place of capacities: each query buys its cheapest placement if that is worth its value. Prices
@@ -23,12 +23,9 @@ final class Market {
     private final Bid[] bids;
     private final Meter compute;
     private final Routes[] routes;
-    /** By bid: when what it last bought starts, or NaN if it bought nothing. */
-    private final double[] starts;
-    /** The choices of those purchases end to end, which is kinder to the cache than an object for each. */
-    private final int[] choices;
+    /** What each bid bought last. */
+    private final AtomicReferenceArray<List<Purchase>> bought;
 
-    private final int[] firstChoices;
     private final double[] inverseCapacities;
     private final double[][] unitPrices;
     /** By group of routes, slot and resource. */
@@ -42,13 +39,8 @@ final class Market {
         routes = keys.parallelStream()
                 .map(key -> new Routes(estate, key, slots.count()))
                 .toArray(Routes[]::new);
-        starts = new double[bids.length];
-        Arrays.fill(starts, Double.NaN);
-        firstChoices = new int[bids.length + 1];
-        for (int bid = 0; bid < bids.length; bid++) {
-            firstChoices[bid + 1] = firstChoices[bid] + bids[bid].choices();
-        }
-        choices = new int[firstChoices[bids.length]];
+        bought = new AtomicReferenceArray<>(bids.length);
+        IntStream.range(0, bids.length).forEach(bid -> bought.set(bid, List.of()));
         inverseCapacities = IntStream.range(0, estate.resourceCount())
                 .mapToLong(resource -> estate.resource(resource).capacity())
                 .mapToDouble(capacity -> capacity == 0 ? 0 : 1.0 / capacity)
@@ -62,8 +54,8 @@ final class Market {
         post(prices);
         double[] gains = new double[bids.length];
         forEachBid(0, (shopper, bid) -> {
-            Purchase purchase = shopper.cheapest(bids[bid], bid);
-            gains[bid] = purchase == null ? 0 : bids[bid].value() - purchase.cost();
+            List<Purchase> pieces = shopper.cheapest(bids[bid], bid);
+            gains[bid] = pieces.isEmpty() ? 0 : bids[bid].value() - Shopper.costOf(pieces);
         });
         return Arrays.stream(prices).flatMapToDouble(Arrays::stream).sum()
                 + Arrays.stream(gains).sum();
@@ -121,39 +113,31 @@ final class Market {
         });
     }
 
-    /** Replaces what the bid held. A work that stays as it was is left alone. */
-    private void buy(int bid, @Nullable Purchase purchase) {
-        double length = bids[bid].runsS() / slots.lengthS();
-        Span before = Double.isNaN(starts[bid]) ? null : slots.span(starts[bid], length);
-        boolean sameStart = purchase != null && purchase.start() == starts[bid];
-        int next = 0;
-        for (Bid.Work work : bids[bid].works()) {
-            int at = firstChoices[bid] + next;
-            int count = 1 + work.reads().length;
-            if (purchase == null
-                    || !sameStart
-                    || !Arrays.equals(choices, at, at + count, purchase.choices(), next, next + count)) {
-                if (before != null) {
-                    hold(bids[bid], work, before, at, -1);
-                }
-                if (purchase != null) {
-                    System.arraycopy(purchase.choices(), next, choices, at, count);
-                    hold(bids[bid], work, slots.span(purchase.start(), length), at, 1);
-                }
-            }
-            next += count;
+    /** Replaces what the bid held. Most have one piece, and buy the same again. */
+    private void buy(int bid, List<Purchase> pieces) {
+        List<Purchase> before = bought.get(bid);
+        if (before.size() != 1
+                || pieces.size() != 1
+                || before.get(0).start() != pieces.get(0).start()
+                || !Arrays.equals(before.get(0).choices(), pieces.get(0).choices())) {
+            before.forEach(piece -> hold(bids[bid], piece, -1));
+            pieces.forEach(piece -> hold(bids[bid], piece, 1));
+            bought.set(bid, pieces);
         }
-        starts[bid] = purchase == null ? Double.NaN : purchase.start();
     }
 
-    private void hold(Bid bid, Bid.Work work, Span span, int at, int sign) {
-        int site = choices[at];
-        compute.hold(span, site, sign * work.millicores());
-        if (work.outputKbps() > 0) {
-            routes[bid.resultRoutes()].meter().hold(span, site, sign * work.outputKbps());
-        }
-        for (Bid.Read read : work.reads()) {
-            routes[choices[++at]].meter().hold(span, site, sign * read.kbps());
+    private void hold(Bid bid, Purchase piece, int sign) {
+        Span span = slots.span(piece.start(), piece.length());
+        int next = 0;
+        for (Bid.Work work : bid.works()) {
+            int site = piece.choices()[next++];
+            compute.hold(span, site, sign * work.millicores());
+            if (work.outputKbps() > 0) {
+                routes[bid.resultRoutes()].meter().hold(span, site, sign * work.outputKbps());
+            }
+            for (Bid.Read read : work.reads()) {
+                routes[piece.choices()[next++]].meter().hold(span, site, sign * read.kbps());
+            }
         }
     }
 

@@ -1,14 +1,23 @@
 package dev.tollgate.analysis.bound;
 
 import dev.tollgate.analysis.bound.Slots.Span;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
 import java.util.SplittableRandom;
-import org.jspecify.annotations.Nullable;
 
 /** Finds a bid's cheapest start and placement at the present prices, whatever the others do. One thread uses it. */
 final class Shopper {
-    /** The choices are, for each work in turn, its site and then the routes of each of its reads. */
-    record Purchase(double cost, double start, int[] choices) {}
+    /** A stretch at full speed, in slots. The choices are, for each work in turn, its site and then the routes of each of its reads. */
+    record Purchase(double cost, double start, double length, int[] choices) {
+        double price() {
+            return cost / length;
+        }
+    }
+
+    /** Time is blurred this many times as much as sites are. */
+    private static final double SPREAD = 4;
 
     private static final double[] BIASES =
             new SplittableRandom(0).doubles(4096, -1, 1).toArray();
@@ -40,13 +49,58 @@ final class Shopper {
         totals = new double[sites];
     }
 
-    /**
-     * Null if the bid is not worth its cost. The cost is concave in the start, except where the start or the end crosses
-     * into another slot, so only those starts and the two extremes need trying.
-     */
-    @Nullable
-    Purchase cheapest(Bid bid, int number) {
+    /** Empty if the bid is not worth its cost. */
+    List<Purchase> cheapest(Bid bid, int number) {
         firstBias = Math.floorMod(31 * number, BIASES.length);
+        List<Purchase> best = bid.mayPause() ? inPieces(bid) : List.of(inOnePiece(bid));
+        return costOf(best) < bid.value() ? best : List.of();
+    }
+
+    static double costOf(List<Purchase> pieces) {
+        double cost = 0;
+        for (Purchase piece : pieces) {
+            cost += piece.cost();
+        }
+        return cost;
+    }
+
+    /** At linear prices a speed between 0 and 1 gains nothing, so it runs in its cheapest slots. It may move between them. */
+    private List<Purchase> inPieces(Bid bid) {
+        double end = slots.position(bid.lastChoiceS());
+        List<Purchase> offers = new ArrayList<>();
+        for (double start = slots.position(bid.atS()); start < end; start = Math.floor(start) + 1) {
+            offers.add(place(bid, start, Math.min(end, Math.floor(start) + 1) - start));
+        }
+        offers.sort(Comparator.comparingDouble(Purchase::price));
+        double[] rivals = new double[offers.size()];
+        for (int at = offers.size() - 2; at >= 0; at--) {
+            Purchase dearer = offers.get(at + 1);
+            rivals[at] = appeal(dearer.price(), offers.get(at).price()) * (dearer.length() + rivals[at + 1]);
+        }
+        List<Purchase> pieces = new ArrayList<>();
+        double left = bid.runsS() / slots.lengthS();
+        for (int at = 0; at < offers.size() && (left > 0 || at == 0); at++) {
+            Purchase offer = offers.get(at);
+            double length = Math.min(offer.length(), left * (offer.length() / (offer.length() + rivals[at])));
+            pieces.add(new Purchase(offer.price() * length, offer.start(), length, offer.choices()));
+            left -= length;
+        }
+        return pieces;
+    }
+
+    /** With blur, work spreads over slots of like price. Otherwise all of it would jump from one to another. */
+    private double appeal(double price, double lowerPrice) {
+        if (price == lowerPrice) {
+            return 1;
+        }
+        return blur == 0 ? 0 : StrictMath.pow(lowerPrice / price, 1 / (SPREAD * blur));
+    }
+
+    /**
+     * The cost is concave in the start, except where the start or the end crosses into another slot, so only those starts
+     * and the two extremes need trying.
+     */
+    private Purchase inOnePiece(Bid bid) {
         double earliest = slots.position(bid.atS());
         double latest = slots.position(bid.atS() + bid.waitS());
         double length = bid.runsS() / slots.lengthS();
@@ -60,7 +114,7 @@ final class Shopper {
                 best = cheaper(best, bid, Math.max(earliest, end - length), length);
             }
         }
-        return best.cost() < bid.value() ? best : null;
+        return best;
     }
 
     private Purchase cheaper(Purchase best, Bid bid, double start, double length) {
@@ -84,7 +138,7 @@ final class Shopper {
             total(work, span);
             int site = cheapestOf(work.sites());
             if (site < 0) {
-                return new Purchase(Double.POSITIVE_INFINITY, start, choices);
+                return new Purchase(Double.POSITIVE_INFINITY, start, length, choices);
             }
             cost += totals[site];
             choices[next++] = site;
@@ -93,7 +147,7 @@ final class Shopper {
                 choices[next++] = copies.length == 1 ? copies[0] : readRoutes[read][site];
             }
         }
-        return new Purchase(cost, start, choices);
+        return new Purchase(cost, start, length, choices);
     }
 
     private int cheapestOf(int[] sites) {

@@ -124,10 +124,23 @@ public final class Comparison {
     public @Nullable Double tracesPerMonth(List<Recording.Run> runs) {
         Arrivals arrivals = new Arrivals();
         trace.forEach(line -> arrivals.add(line.atS()));
+<<<<<<< HEAD
         double usd = runs.stream().mapToDouble(run -> run.summary().usd()).max().orElseThrow();
         double largestUsd =
                 runs.stream().mapToDouble(Recording.Run::largestUsd).max().orElseThrow();
         if (!arrivals.bearAMonth(usd, largestUsd)) {
+||||||| constructed merge base
+        double usd = runs.stream().mapToDouble(run -> run.summary().usd()).max().orElseThrow();
+        if (periods.spanS() < Advice.WHOLE_DAY_S
+                || arrivals.longestPauseS() > MOST_OF_ONE * periods.spanS()
+                || runs.stream().anyMatch(run -> run.largestUsd() > MOST_OF_ONE * usd)) {
+=======
+        double usd =
+                runs.stream().mapToDouble(run -> run.summary().paidUsd()).max().orElseThrow();
+        if (periods.spanS() < Advice.WHOLE_DAY_S
+                || arrivals.longestPauseS() > MOST_OF_ONE * periods.spanS()
+                || runs.stream().anyMatch(run -> run.largestUsd() > MOST_OF_ONE * usd)) {
+>>>>>>> 55539368
             return null;
         }
         return Bills.MONTH_S / (periods.spanS() + arrivals.missingPauseS());
@@ -140,7 +153,7 @@ public final class Comparison {
     private Recording.Run record(String name, ReportScenario scenario, ReplayObserver also) {
         Recording recording = new Recording(Estate.of(scenario.topology()), periods, also);
         ReplaySummary summary = scenario.replay(trace, recording);
-        progress.accept("%.3f%% of the value refused: %s".formatted(summary.refusedPercent(), name));
+        progress.accept("%.3f%% of the value %s: %s".formatted(summary.missedPercent(), summary.missWord(), name));
         return recording.finish(name, summary, scenario.upkeepUsdPerDay());
     }
 }

@@ -1,23 +1,87 @@
 package dev.tollgate.analysis.report;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.Resource;
+import dev.tollgate.model.TraceLine;
+import dev.tollgate.replay.speeds.Needs;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** How much of each site and link is in use. Samples would miss what runs between them. */
+/** How much of each site and link is in use, whether it is reserved or spare. Samples would miss what runs between them. */
 final class Fills {
+    /** A query whose floor is under 1. */
+    private static final class Paced {
+        final Needs needs;
+        double speed;
+        double sinceS;
+        int slowedBy = Estate.NONE;
+
+        Paced(Needs needs, double sinceS) {
+            this.needs = needs;
+            this.sinceS = sinceS;
+        }
+    }
+
     private final Estate estate;
     private final Periods periods;
     private final double[][] means;
+    private final Load[] atFullSpeed;
+    private final double[] pacedUse;
+    private final Map<String, Paced> paced = new HashMap<>();
 
     Fills(Estate estate, Periods periods) {
         this.estate = estate;
         this.periods = periods;
         means = new double[estate.resourceCount()][periods.count()];
+        atFullSpeed = new Load[estate.resourceCount()];
+        Arrays.setAll(atFullSpeed, resource -> new Load());
+        pacedUse = new double[estate.resourceCount()];
     }
 
+    void admitted(TraceLine line, Placement placement, double atS) {
+        Needs needs = new Needs(placement.needs(line.query()), estate);
+        if (placement.floor() < 1) {
+            paced.put(line.query().id(), new Paced(needs, atS));
+            return;
+        }
+        addToMeans(needs, 1, atS, atS + line.runsS());
+        for (int index = 0; index < needs.count(); index++) {
+            atFullSpeed[needs.resource(index)].add(atS, atS + line.runsS(), needs.amount(index));
+        }
+    }
+
+<<<<<<< HEAD
     void add(Placement placement, int sign, double fromS, double untilS) {
         placement.reserved().millicores().forEach((site, amount) -> add(site, sign * amount, fromS, untilS));
         placement.reserved().kbps().forEach((link, amount) -> add(link, sign * amount, fromS, untilS));
+||||||| constructed merge base
+    void admitted(Placement placement, double fromS, double untilS) {
+        placement.reserved().millicores().forEach((site, amount) -> add(site, amount, fromS, untilS));
+        placement.reserved().kbps().forEach((link, amount) -> add(link, amount, fromS, untilS));
+=======
+    void speedChanged(TraceLine line, double speed, double atS) {
+        Paced run = requireNonNull(paced.get(line.query().id()));
+        setSpeed(run, speed, atS);
+        if (speed < 1) {
+            run.slowedBy = fullest(run.needs, atS);
+        }
+    }
+
+    /** Returns what last held the query back, or null if it always had full speed. */
+    @Nullable
+    Resource ended(TraceLine line, double atS) {
+        Paced run = paced.remove(line.query().id());
+        if (run == null) {
+            return null;
+        }
+        setSpeed(run, 0, atS);
+        return run.slowedBy == Estate.NONE ? null : estate.resource(run.slowedBy);
+>>>>>>> 55539368
     }
 
     /** By period, as shares of the capacity. */
@@ -25,11 +89,38 @@ final class Fills {
         return means[resource];
     }
 
-    private void add(String name, long amount, double fromS, double untilS) {
-        int resource = estate.resourceIndex(name);
-        long capacity = Math.max(1, estate.resource(resource).capacity());
-        for (int period = periods.indexOf(fromS); period <= periods.indexOf(untilS); period++) {
-            means[resource][period] += periods.shareOf(period, fromS, untilS) * amount / capacity;
+    private void setSpeed(Paced run, double speed, double atS) {
+        addToMeans(run.needs, run.speed, run.sinceS, atS);
+        run.needs.addTo(pacedUse, speed - run.speed);
+        run.speed = speed;
+        run.sinceS = atS;
+    }
+
+    /** That which has least room for the query, for its need. */
+    private int fullest(Needs needs, double atS) {
+        int fullest = Estate.NONE;
+        double least = Double.POSITIVE_INFINITY;
+        for (int index = 0; index < needs.count(); index++) {
+            int resource = needs.resource(index);
+            double free = (double) (estate.resource(resource).capacity() - atFullSpeed[resource].at(atS))
+                    - pacedUse[resource];
+            double room = free / (double) Math.max(1, needs.amount(index));
+            if (room < least) {
+                least = room;
+                fullest = resource;
+            }
+        }
+        return fullest;
+    }
+
+    private void addToMeans(Needs needs, double speed, double fromS, double untilS) {
+        for (int period = periods.indexOf(fromS); speed > 0 && period <= periods.indexOf(untilS); period++) {
+            double part = speed * periods.shareOf(period, fromS, untilS);
+            for (int index = 0; index < needs.count(); index++) {
+                int resource = needs.resource(index);
+                long capacity = Math.max(1, estate.resource(resource).capacity());
+                means[resource][period] += part * needs.amount(index) / capacity;
+            }
         }
     }
 }

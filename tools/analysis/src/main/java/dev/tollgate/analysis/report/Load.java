@@ -12,9 +12,18 @@ final class Load {
     private long peak;
 
     void add(double fromS, double untilS, long amount) {
+        hold(fromS, amount);
+        shares.add(new Share(untilS, amount));
+    }
+
+    /** For a query whose end is not yet known. */
+    void hold(double fromS, long amount) {
         held = at(fromS) + amount;
         peak = Math.max(peak, held);
-        shares.add(new Share(untilS, amount));
+    }
+
+    void release(long amount) {
+        held -= amount;
     }
 
     long at(double atS) {

@@ -4,14 +4,16 @@ import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Placement;
-import dev.tollgate.model.Resource;
+import dev.tollgate.model.Quota;
+import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TraceLine;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
 
-/** By resource, what a replay's admitted queries reserve, and what all its queries would have needed. */
+/** By resource, what a replay's admitted queries reserve, and what all its queries would have needed at full speed. */
 final class Loads {
     private static final long DAY_MS = 86_400_000;
 
@@ -25,14 +27,36 @@ final class Loads {
         this.originS = originS;
     }
 
+<<<<<<< HEAD
     void admitted(TraceLine line, Placement placement, double billedUsd, double atS) {
         hold(new Holdings.Holding(line, placement, atS + line.runsS()), 1, atS);
         for (BillingPeriod period : BillingPeriod.values()) {
             String budget = period.budgetName(tenantOf(line));
             if (estate.resourceIndex(budget) != Estate.NONE) {
                 add(wanted, budget, line, atS, Math.round(billedUsd * 1e6));
+||||||| constructed merge base
+    void admitted(TraceLine line, Placement placement, double atS) {
+        Placement.Reserved needs = placement.reserved();
+        needs.millicores().forEach((site, amount) -> add(wanted, site, line, atS, amount));
+        needs.kbps().forEach((link, amount) -> add(wanted, link, line, atS, amount));
+        for (BillingPeriod period : BillingPeriod.values()) {
+            String budget = period.budgetName(tenantOf(line));
+            if (estate.resourceIndex(budget) != Estate.NONE) {
+                add(wanted, budget, line, atS, Math.round(placement.usd() * 1e6));
+=======
+    void admitted(TraceLine line, Placement placement, double atS) {
+        Placement.Reserved needs = placement.needs(line.query());
+        needs.millicores().forEach((site, amount) -> add(wanted, site, line, atS, amount));
+        needs.kbps().forEach((link, amount) -> add(wanted, link, line, atS, amount));
+        for (TenantLimit level : tenantOf(line).levels()) {
+            for (BillingPeriod period : BillingPeriod.values()) {
+                if (period.capOf(level) != null) {
+                    add(wanted, period.budgetName(level.name()), line, atS, Math.round(placement.usd() * 1e6));
+                }
+>>>>>>> 55539368
             }
         }
+<<<<<<< HEAD
     }
 
     /** A sign of -1 takes back the rest of its time. */
@@ -42,6 +66,22 @@ final class Loads {
         needs.millicores().forEach((site, amount) -> add.accept(load(wanted, site), amount));
         needs.kbps().forEach((link, amount) -> add.accept(load(wanted, link), amount));
         forEachHeld(holding.line(), holding.placement(), add);
+||||||| constructed merge base
+        forEachHeld(line, placement, (load, amount) -> load.add(atS, atS + line.runsS(), amount));
+=======
+        forEachHeld(
+                line,
+                placement,
+                placement.floor() == 1
+                        ? (load, amount) -> load.add(atS, atS + line.runsS(), amount)
+                        : (load, amount) -> load.hold(atS, amount));
+    }
+
+    void ended(TraceLine line, Placement placement) {
+        if (placement.floor() < 1) {
+            forEachHeld(line, placement, Load::release);
+        }
+>>>>>>> 55539368
     }
 
     void refused(TraceLine line, String resource, long needed, double atS) {
@@ -53,12 +93,23 @@ final class Loads {
         long idle = 0;
         for (TenantLimit other : estate.topology().tenants()) {
             Double cores = other.guaranteedCores().get(site);
-            if (cores != null && !other.name().equals(estate.rulesOf(tenant).name())) {
-                long used = load(held, Guarantees.ownPool(site, other.name())).at(atS);
+            if (cores != null && !estate.tenants().of(tenant).isWithin(other.name())) {
+                long used = reaching(estate.tenants().of(other.name()), site, atS);
                 idle += Math.max(0, Math.round(cores * 1e3) - used);
             }
         }
         return idle;
+    }
+
+    /** What the tenant and those below it hold at the site, less what the guarantees of those below it cover. */
+    private long reaching(Tenant tenant, String site, double atS) {
+        long amount = held(Guarantees.ownPool(site, tenant.name()), atS);
+        for (Tenant child : tenant.children()) {
+            long guaranteed = Math.round(child.rules().guaranteedCores().getOrDefault(site, 0.0) * 1e3);
+            amount += Math.max(0, reaching(child, site, atS) - guaranteed)
+                    - held(Guarantees.ownPool(site, child.name()), atS);
+        }
+        return amount;
     }
 
     long held(String resource, double atS) {
@@ -73,22 +124,27 @@ final class Loads {
         return load(wanted, resource).peak();
     }
 
-    /** What a query holds until it ends: its cores at each site, and its part of its tenant's quotas. */
+    /** What a query holds until it ends: its floor at each site, and its full needs against its tenant's quotas. */
     private void forEachHeld(TraceLine line, Placement placement, ObjLongConsumer<Load> each) {
-        String tenant = tenantOf(line);
+        List<TenantLimit> levels = tenantOf(line).levels();
         placement.reserved().millicores().forEach((site, millicores) -> {
             each.accept(load(held, site), millicores);
             if (estate.hasGuarantees(site)) {
-                each.accept(load(held, Guarantees.ownPool(site, tenant)), millicores);
+                levels.forEach(level -> each.accept(load(held, Guarantees.ownPool(site, level.name())), millicores));
             }
         });
-        Placement.Reserved needs = placement.reserved();
-        each.accept(load(wanted, Resource.coreQuotaName(tenant)), sum(needs.millicores()));
-        each.accept(load(wanted, Resource.bandwidthQuotaName(tenant)), sum(needs.kbps()));
+        Placement.Reserved needs = placement.needs(line.query());
+        for (TenantLimit level : levels) {
+            each.accept(load(wanted, Quota.CORES.resourceName(level.name())), sum(needs.millicores()));
+            each.accept(load(wanted, Quota.BANDWIDTH.resourceName(level.name())), sum(needs.kbps()));
+            if (level.maxRunning() != null) {
+                each.accept(load(wanted, Quota.RUNNING.resourceName(level.name())), 1);
+            }
+        }
     }
 
-    private String tenantOf(TraceLine line) {
-        return estate.rulesOf(line.query().tenant()).name();
+    private Tenant tenantOf(TraceLine line) {
+        return estate.tenants().of(line.query().tenant());
     }
 
     private static long sum(Map<String, Long> amounts) {

@@ -11,7 +11,7 @@ import java.util.Map;
  * @param blame the refused value. A rejection shares it among the resources that it names.
  * @param needed the most that a query asked of it and could never have had, or else 0
  * @param wanted the size at which all that it refused would have fitted beside all that it held
- * @param contended whether it refused a query that would have fitted alone
+ * @param contended whether it slowed a query, or refused one that would have fitted alone
  * @param peakUse for guarantees, the most cores that each of their tenants held at the site
  */
 record Obstacle(
@@ -76,6 +76,7 @@ record Obstacle(
         LINK(1e6),
         CORE_QUOTA(1e3),
         BANDWIDTH_QUOTA(1e6),
+        RUNNING_QUOTA(1),
         DAILY_BUDGET(1e6),
         MONTHLY_BUDGET(1e6),
         BILL_CAP(1),

@@ -7,7 +7,9 @@ import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Quota;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
@@ -22,16 +24,20 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Why queries were refused, and what stood in their way. */
+/** Why queries were refused, gave up or ended late, and what stood in their way. */
 final class Obstacles {
     /**
      * Several limits share one reason, and each has its own cure.
      *
      * @param name the reason, or else the tenant's limit that is behind it
-     * @param reason that of the first such rejection
+     * @param reason that of the first such rejection, or null if they were admitted
      * @param example its message
      */
-    record Cause(String name, long refused, String reason, String example) {
+    record Cause(
+            String name,
+            long refused,
+            @Nullable String reason,
+            @Nullable String example) {
         Cause plus(Cause other) {
             return new Cause(name, refused + other.refused, reason, example);
         }
@@ -68,10 +74,31 @@ final class Obstacles {
         }
     }
 
+<<<<<<< HEAD
     void endEarly(Holdings.Holding replaced, double atS) {
         loads.hold(replaced, -1, atS);
     }
 
+||||||| constructed merge base
+=======
+    void ended(TraceLine line, Placement placement) {
+        loads.ended(line, placement);
+    }
+
+    /** An admitted query has given up, or ended late. */
+    void missed(TraceLine line, Placement placement, @Nullable Resource slowedBy) {
+        String cause = placement.floor() == 0 ? "short_of_spare" : "overran";
+        causes.merge(cause, new Cause(cause, 1, null, null), Cause::plus);
+        if (slowedBy != null) {
+            Tally tally = tallies.computeIfAbsent(new Key(kind(slowedBy), name(slowedBy)), unused -> new Tally());
+            tally.resources.add(slowedBy);
+            tally.refused++;
+            tally.blame += line.query().value();
+            tally.contended = true;
+        }
+    }
+
+>>>>>>> 55539368
     /** The commonest first. */
     List<Cause> causes() {
         return causes.values().stream()
@@ -88,7 +115,7 @@ final class Obstacles {
                 .toList();
     }
 
-    /** The least that a query could wait, of those that were told to try later. */
+    /** The least that a query could wait, of those that were told to try later before their deadlines. */
     double shortestWaitS() {
         return shortestWaitS;
     }
@@ -117,6 +144,7 @@ final class Obstacles {
         String cause = cause(query, rejection.reason(), worst);
         causes.merge(cause, new Cause(cause, 1, rejection.reason(), rejection.message()), Cause::plus);
         TenantLimit rules = estate.rulesOf(query.tenant());
+<<<<<<< HEAD
         if (cause.equals("max_query_usd")) {
             capped(Obstacle.ofCap(Kind.BILL_CAP, rules.name(), requireNonNull(rules.maxQueryUsd()), query.value()));
         } else if (cause.equals("max_lease_s")) {
@@ -124,6 +152,14 @@ final class Obstacles {
         }
         if (rejection.retryable()) {
             shortestWaitS = Math.min(shortestWaitS, rules.maxWaitS(query));
+||||||| constructed merge base
+        if (rejection.retryable()) {
+            shortestWaitS = Math.min(shortestWaitS, rules.maxWaitS(query));
+=======
+        Double finishWithinS = rules.finishWithinS(query);
+        if (rejection.retryable() && (finishWithinS == null || rules.longestWaitS(query) < finishWithinS)) {
+            shortestWaitS = Math.min(shortestWaitS, rules.longestWaitS(query));
+>>>>>>> 55539368
         }
     }
 
@@ -206,7 +242,11 @@ final class Obstacles {
         if (resource.isBudget()) {
             return BillingPeriod.of(resource.name()) == BillingPeriod.DAY ? Kind.DAILY_BUDGET : Kind.MONTHLY_BUDGET;
         }
-        return resource.name().startsWith(Resource.coreQuotaName("")) ? Kind.CORE_QUOTA : Kind.BANDWIDTH_QUOTA;
+        return switch (requireNonNull(Quota.of(resource.name()))) {
+            case CORES -> Kind.CORE_QUOTA;
+            case BANDWIDTH -> Kind.BANDWIDTH_QUOTA;
+            case RUNNING -> Kind.RUNNING_QUOTA;
+        };
     }
 
     private String name(Resource resource) {

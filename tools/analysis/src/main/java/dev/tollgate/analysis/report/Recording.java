@@ -5,10 +5,12 @@ import dev.tollgate.analysis.billing.Bills;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplaySummary;
+import dev.tollgate.replay.Timeliness;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.ArrayList;
@@ -25,7 +27,7 @@ public final class Recording implements ReplayObserver {
     private static final int SAMPLES_PER_PERIOD = 6;
     private static final MathContext PLOTTED_DIGITS = new MathContext(3);
 
-    /** A set of queries, and what became of them. */
+    /** A set of queries, and what became of them. One that gave up or ended late counts as refused. */
     record Count(long queries, long refused, double value, double refusedValue, double usd) {
         static final Count NONE = new Count(0, 0, 0, 0, 0);
 
@@ -105,7 +107,7 @@ public final class Recording implements ReplayObserver {
     private long admittedAfterEnd;
     private double valueAfterEnd;
 
-    /** {@code also} hears of each decision. */
+    /** {@code also} hears of each decision and speed. */
     Recording(Estate estate, Periods periods, ReplayObserver also) {
         this.also = also;
         this.estate = estate;
@@ -125,6 +127,7 @@ public final class Recording implements ReplayObserver {
     }
 
     @Override
+<<<<<<< HEAD
     public void decided(TraceLine line, Decision decision, double billedUsd, double atS) {
         also.decided(line, decision, billedUsd, atS);
         Holdings.Holding replaced = decision instanceof Decision.Admission admission
@@ -136,21 +139,64 @@ public final class Recording implements ReplayObserver {
         }
         obstacles.add(line, decision, billedUsd, atS);
         bills.add(line, decision, billedUsd);
+||||||| constructed merge base
+    public void decided(TraceLine line, Decision decision, double atS) {
+        also.decided(line, decision, atS);
+        obstacles.add(line, decision, atS);
+        bills.add(line, decision);
+=======
+    public void decided(TraceLine line, Decision decision, double atS) {
+        also.decided(line, decision, atS);
+        obstacles.add(line, decision, atS);
+        bills.offered(line);
+>>>>>>> 55539368
         if (decision instanceof Decision.Admission admission) {
+<<<<<<< HEAD
             if (atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S) {
                 admittedAfterEnd++;
                 valueAfterEnd += line.query().value();
             }
             fills.add(admission.placement(), 1, atS, atS + line.runsS());
             count(line, true, billedUsd);
+||||||| constructed merge base
+            admittedAfterEnd += atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S ? 1 : 0;
+            fills.admitted(admission.placement(), atS, atS + line.runsS());
+            count(line, true, admission.placement().usd());
+=======
+            admittedAfterEnd += atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S ? 1 : 0;
+            fills.admitted(line, admission.placement(), atS);
+>>>>>>> 55539368
         } else {
             count(line, false, 0);
         }
     }
 
-    private void count(TraceLine line, boolean admitted, double usd) {
+    @Override
+    public void speedChanged(TraceLine line, double speed, double atS) {
+        also.speedChanged(line, speed, atS);
+        fills.speedChanged(line, speed, atS);
+    }
+
+    @Override
+    public void stopped(TraceLine line, double atS) {
+        also.stopped(line, atS);
+    }
+
+    @Override
+    public void ended(TraceLine line, Placement placement, double doneS, double atS) {
+        boolean onTime = Timeliness.isOnTime(line, placement, doneS, atS);
+        bills.ended(line, placement, doneS, onTime);
+        count(line, onTime, placement.usd() * Timeliness.shareDone(line, doneS));
+        Resource slowedBy = fills.ended(line, atS);
+        obstacles.ended(line, placement);
+        if (!onTime) {
+            obstacles.missed(line, placement, slowedBy);
+        }
+    }
+
+    private void count(TraceLine line, boolean onTime, double usd) {
         double value = line.query().value();
-        Count count = admitted ? new Count(1, 0, value, 0, usd) : new Count(1, 1, value, value, usd);
+        Count count = onTime ? new Count(1, 0, value, 0, usd) : new Count(1, 1, value, value, usd);
         int period = periods.indexOf(line.atS());
         byPeriod[period] = byPeriod[period].plus(count);
         bySize.merge((int) StrictMath.log10(Math.max(1, line.query().cores() * line.runsS())), count, Count::plus);

@@ -83,6 +83,7 @@ record Remedy(String description, UnaryOperator<ReportScenario> edit) {
             case LINK -> fasterLink(obstacle, to);
             case CORE_QUOTA -> higherLimit(obstacle, "max_cores", to);
             case BANDWIDTH_QUOTA -> higherLimit(obstacle, "max_gbps", to);
+            case RUNNING_QUOTA -> higherLimit(obstacle, "max_running", Math.ceil(to));
             case DAILY_BUDGET -> higherLimit(obstacle, "max_daily_usd", to);
             case MONTHLY_BUDGET -> higherLimit(obstacle, "max_monthly_usd", to);
             case BILL_CAP -> noLimit(obstacle, "max_query_usd");

@@ -11,6 +11,7 @@ import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.TenantTree;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.Replay;
@@ -31,7 +32,14 @@ import org.jspecify.annotations.Nullable;
  * @param catalog if given, it says where the inputs can be read, and its copies' feeds take from the links
  * @param firstCatalog the catalog before any edit, from which the trace is taken to have its allowed sites
  * @param maxWaitS if given, every query waits so long for room
+<<<<<<< HEAD
  * @param leastWaitS a query that may wait less waits so long
+||||||| constructed merge base
+ * @param leastWaitS a query that may wait less waits so long, but not past the trace's end, when room comes for nothing
+=======
+ * @param leastWaitS a query that may wait less waits so long, but not past the trace's end, when room comes for nothing
+ * @param deadline if given, every query must finish within so many times its planned time
+>>>>>>> 55539368
  */
 public record ReportScenario(
         Topology topology,
@@ -39,26 +47,39 @@ public record ReportScenario(
         @Nullable Catalog catalog,
         @Nullable Catalog firstCatalog,
         @Nullable Double maxWaitS,
+<<<<<<< HEAD
         double leastWaitS) {
+||||||| constructed merge base
+        double leastWaitS) {
+    /** A max_wait_s of 0 would stand for the tenant's default. */
+    private static final double NO_WAIT_S = 0.001;
+
+=======
+        double leastWaitS,
+        @Nullable Double deadline) {
+    /** A max_wait_s of 0 would stand for the tenant's default. */
+    private static final double NO_WAIT_S = 0.001;
+
+>>>>>>> 55539368
     private static final String GUARANTEED = "guaranteed_cores";
     private static final List<String> SHARED_BY_OTHERS =
-            List.of("max_cores", "max_gbps", "max_daily_usd", "max_monthly_usd", GUARANTEED);
+            List.of("max_cores", "max_gbps", "max_running", "max_daily_usd", "max_monthly_usd", GUARANTEED);
 
     public static ReportScenario of(Topology topology, ReplayOptions options) {
-        return new ReportScenario(topology, options, null, null, null, 0);
+        return new ReportScenario(topology, options, null, null, null, 0, null);
     }
 
     public ReportScenario withTopology(Topology other) {
-        return new ReportScenario(other, options, catalog, firstCatalog, maxWaitS, leastWaitS);
+        return new ReportScenario(other, options, catalog, firstCatalog, maxWaitS, leastWaitS, deadline);
     }
 
     public ReportScenario withOptions(ReplayOptions other) {
-        return new ReportScenario(topology, other, catalog, firstCatalog, maxWaitS, leastWaitS);
+        return new ReportScenario(topology, other, catalog, firstCatalog, maxWaitS, leastWaitS, deadline);
     }
 
     public ReportScenario withCatalog(Catalog other) {
         return new ReportScenario(
-                topology, options, other, firstCatalog == null ? other : firstCatalog, maxWaitS, leastWaitS);
+                topology, options, other, firstCatalog == null ? other : firstCatalog, maxWaitS, leastWaitS, deadline);
     }
 
     /** Takes all of the trace's allowed sites for the queries' own. */
@@ -75,11 +96,15 @@ public record ReportScenario(
     }
 
     public ReportScenario withMaxWaitS(double seconds) {
-        return new ReportScenario(topology, options, catalog, firstCatalog, seconds, leastWaitS);
+        return new ReportScenario(topology, options, catalog, firstCatalog, seconds, leastWaitS, deadline);
+    }
+
+    public ReportScenario withDeadline(double times) {
+        return new ReportScenario(topology, options, catalog, firstCatalog, maxWaitS, leastWaitS, times);
     }
 
     ReportScenario withLeastWaitS(double seconds) {
-        return new ReportScenario(topology, options, catalog, firstCatalog, maxWaitS, seconds);
+        return new ReportScenario(topology, options, catalog, firstCatalog, maxWaitS, seconds, deadline);
     }
 
     public ReportScenario withServers(String name, int servers) {
@@ -102,7 +127,14 @@ public record ReportScenario(
 
     /** Sets one field of a tenant's limits, by its name in the topology. */
     public ReportScenario withLimit(String tenant, String field, double value) {
-        return withLimits(tenant, field, limits -> limits.put(field, value));
+        return withLimits(tenant, field, limits -> {
+            // A count such as max_running must be written without a point.
+            if (value == (long) value) {
+                limits.put(field, (long) value);
+            } else {
+                limits.put(field, value);
+            }
+        });
     }
 
     ReportScenario withoutLimit(String tenant, String field) {
@@ -140,13 +172,35 @@ public record ReportScenario(
                 .count();
     }
 
+    public boolean hasDeadlines(List<TraceLine> trace) {
+        Estate estate = Estate.of(topology);
+        return deadline != null
+                || trace.stream()
+                        .map(TraceLine::query)
+                        .anyMatch(query -> estate.rulesOf(query.tenant()).finishWithinS(query) != null);
+    }
+
     ReplaySummary replay(List<TraceLine> trace, ReplayObserver observer) {
         Estate estate = Estate.of(topology);
+<<<<<<< HEAD
 
         Replay.refuseDeadlines(trace, estate);
+||||||| constructed merge base
+        double endS = trace.get(trace.size() - 1).atS();
+        Replay.refuseDeadlines(trace, estate);
+=======
+        double endS = trace.get(trace.size() - 1).atS();
+>>>>>>> 55539368
         Iterable<TraceLine> lines = () -> trace.stream()
                 .map(line -> catalog == null ? line : Copying.applyTo(withOwnRules(line), catalog))
+<<<<<<< HEAD
                 .map(line -> withWait(line, estate.rulesOf(line.query().tenant())))
+||||||| constructed merge base
+                .map(line -> withWait(line, estate.rulesOf(line.query().tenant()), endS))
+=======
+                .map(this::withItsDeadline)
+                .map(line -> withWait(line, estate.rulesOf(line.query().tenant()), endS))
+>>>>>>> 55539368
                 .iterator();
         return Replay.run(catalog == null ? topology : Copying.lessFeeds(topology, catalog), lines, options, observer);
     }
@@ -155,14 +209,39 @@ public record ReportScenario(
         return firstCatalog == null ? line : Copying.withoutRulesOf(line, firstCatalog);
     }
 
+<<<<<<< HEAD
     private TraceLine withWait(TraceLine line, TenantLimit rules) {
         double ownS = rules.maxWaitS(line.query());
         double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, leastWaitS);
         return waitS == ownS ? line : line.withQuery(line.query().withMaxWaitS(Math.max(Query.NO_WAIT_S, waitS)));
+||||||| constructed merge base
+    private TraceLine withWait(TraceLine line, TenantLimit rules, double endS) {
+        double ownS = rules.maxWaitS(line.query());
+        double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, Math.min(leastWaitS, endS - line.atS()));
+        return waitS == ownS ? line : line.withQuery(line.query().withMaxWaitS(Math.max(NO_WAIT_S, waitS)));
+=======
+    private TraceLine withItsDeadline(TraceLine line) {
+        Query query = line.query();
+        return deadline == null
+                ? line
+                : line.withQuery(
+                        query.withFinishWithinS(Math.min(Query.MAX_FINISH_WITHIN_S, deadline * query.durationS())));
+    }
+
+    /** No wait outlasts a deadline. */
+    private TraceLine withWait(TraceLine line, TenantLimit rules, double endS) {
+        double ownS = rules.longestWaitS(line.query());
+        double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, Math.min(leastWaitS, endS - line.atS()));
+        if (waitS == ownS) {
+            return line;
+        }
+        Query patient = line.query().withMaxWaitS(Math.max(NO_WAIT_S, waitS));
+        return rules.longestWaitS(patient) == ownS ? line : line.withQuery(patient);
+>>>>>>> 55539368
     }
 
     private ReportScenario withLimits(String tenant, String field, Consumer<ObjectNode> edit) {
-        TenantLimit old = Estate.of(topology).rulesOf(tenant);
+        TenantLimit old = new TenantTree(topology).of(tenant).levels().get(0);
         ObjectNode fields = Json.STRICT.valueToTree(old);
         List<TenantLimit> limits = new ArrayList<>(topology.tenants());
         int place = limits.indexOf(old);

@@ -6,77 +6,101 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.commons.csv.CSVFormat;
 import org.apache.commons.csv.CSVPrinter;
 import org.apache.commons.csv.QuoteMode;
 import org.jspecify.annotations.Nullable;
 
-/** Usage as CSV, or as a table for a terminal. A tenant's name is anybody's text, and stays text in both. */
+/** Usage as CSV, or as a table for a terminal. A tenant's name or a label is anybody's text, and stays text in both. */
 public final class UsageText {
     private static final Pattern CONTROLS = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
     /** A spreadsheet that expects semicolons starts a new cell after one, whatever the quotes. */
     private static final Pattern FORMULA = Pattern.compile("(^|;)(?=[\\h\"]*[=+@＝＋－＠-])");
 
-    private static final CSVFormat CSV = CSVFormat.RFC4180
-            .builder()
-            .setQuoteMode(QuoteMode.NON_NUMERIC)
-            .setHeader(
-                    "by,tenant,place,admitted,refused,core_hours,gb,usd,reported_core_hours,reported_gb,reasons,measured_gb"
-                            .split(",", -1))
-            .get();
+    private static final String COLUMNS =
+            "by,tenant,place,admitted,refused,core_hours,gb,usd,reported_core_hours,reported_gb,reasons,measured_gb";
 
     private UsageText() {}
 
-    public static String csv(List<UsageRow> rows) throws IOException {
+    /** For a chargeback, it adds the columns for a label and for the price of cores. */
+    public static String csv(List<UsageRow> rows, boolean forChargeback) throws IOException {
+        String[] header = (forChargeback ? COLUMNS + ",label,core_usd" : COLUMNS).split(",", -1);
+        CSVFormat format = CSVFormat.RFC4180
+                .builder()
+                .setQuoteMode(QuoteMode.NON_NUMERIC)
+                .setHeader(header)
+                .get();
         StringBuilder text = new StringBuilder();
-        try (CSVPrinter printer = new CSVPrinter(text, CSV)) {
+        try (CSVPrinter printer = new CSVPrinter(text, format)) {
             for (UsageRow row : rows) {
-                printer.printRecord(
-                        row.by(),
-                        FORMULA.matcher(printable(row.tenant())).replaceAll("$1'"),
-                        row.place(),
-                        row.admitted(),
-                        row.refused(),
-                        plain(row.coreHours()),
-                        plain(row.gb()),
-                        plain(row.usd()),
-                        plain(row.reportedCoreHours()),
-                        plain(row.reportedGb()),
-                        reasons(row),
-                        plain(row.measuredGb()));
+                printer.printRecord(Arrays.<Object>asList(
+                                asText(row.by()),
+                                asText(row.tenant()),
+                                row.place(),
+                                row.admitted(),
+                                row.refused(),
+                                plain(row.coreHours()),
+                                plain(row.gb()),
+                                plain(row.usd()),
+                                plain(row.reportedCoreHours()),
+                                plain(row.reportedGb()),
+                                reasons(row),
+                                plain(row.measuredGb()),
+                                row.label() == null ? null : asText(row.label()),
+                                plain(row.coreUsd()))
+                        .subList(0, header.length));
             }
         }
         return text.toString();
     }
 
-    public static String table(Grouping by, List<UsageRow> rows) {
+    public static String table(String by, List<UsageRow> rows) {
         List<String[]> lines = new ArrayList<>();
-        lines.add(
-                new String[] {by.toString(), "admitted", "refused", "core-hours", "GB", "measured GB", "USD", "reasons"
-                });
+        lines.add(new String[] {
+            printable(by), "admitted", "refused", "core-hours", "GB", "measured GB", "USD", "cores' USD", "reasons"
+        });
         for (UsageRow row : rows) {
             lines.add(new String[] {
-                (printable(row.tenant()) + " " + printable(row.place())).strip(),
+                heading(row),
                 String.format(Locale.ROOT, "%,d", row.admitted()),
                 String.format(Locale.ROOT, "%,d", row.refused()),
                 String.format(Locale.ROOT, "%,.2f", row.coreHours()),
                 String.format(Locale.ROOT, "%,.2f", row.gb()),
                 row.measuredGb() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.measuredGb()),
                 String.format(Locale.ROOT, "%,.2f", row.usd()),
+                row.coreUsd() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.coreUsd()),
                 reasons(row)
             });
         }
-        String form = IntStream.range(0, 7)
+        boolean priced = rows.stream().anyMatch(row -> row.coreUsd() != null);
+        String form = IntStream.range(0, priced ? 8 : 7)
                 .mapToObj(column -> (column == 0 ? "%-" : "%") + widest(lines, column) + "s  ")
-                .collect(Collectors.joining("", "", "%s"));
+                .collect(Collectors.joining("", "", "%9$s"));
         return lines.stream()
                 .map(cells -> String.format(form, (Object[]) cells).stripTrailing() + "\n")
                 .collect(Collectors.joining());
+    }
+
+    private static String heading(UsageRow row) {
+        String label = !row.by().startsWith(Grouping.LABEL.toString()) || row.label() != null
+                ? row.label()
+                : row.tenant() == null ? "(no label)" : "(further values)";
+        return Stream.of(row.tenant(), row.place(), label)
+                .filter(Objects::nonNull)
+                .map(UsageText::printable)
+                .collect(Collectors.joining(" "));
+    }
+
+    private static String asText(@Nullable String text) {
+        return FORMULA.matcher(printable(text)).replaceAll("$1'");
     }
 
     private static int widest(List<String[]> lines, int column) {

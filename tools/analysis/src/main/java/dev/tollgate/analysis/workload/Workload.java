@@ -3,7 +3,9 @@ package dev.tollgate.analysis.workload;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.DraftFile;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Input;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import java.io.IOException;
@@ -43,6 +45,22 @@ public record Workload(
         Topology topology = shape.estate() == null ? Estates.builtIn() : Estates.synthetic(shape.estate(), seed);
         Shape.Pace pace = shape.pace();
         return new Workload(shape, topology, seed, pace.perMinute(), pace.minutes() * 60, pace.load(), 0, "q");
+    }
+
+    /** The query with that many times the cores and the bytes. */
+    public static Query resized(Query query, double size) {
+        return query.withInputs(query.inputs().stream()
+                .map(input -> new Input(
+                        input.name(),
+                        input.sites(),
+                        input.gb() * size,
+                        input.cores() * size,
+                        input.outputGb() * size,
+                        input.splittable(),
+                        input.group(),
+                        input.allowedSites(),
+                        input.days()))
+                .toList());
     }
 
     public Workload on(Topology other) {

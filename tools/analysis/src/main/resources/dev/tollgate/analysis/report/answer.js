@@ -33,10 +33,17 @@ const IS_WHAT_IF = baseline === "as it is";
 
 /** In percent of the queries, of their value and of their work, from a summary or from totals. @type {((figures: any) => number)[]} */
 const [queriesRefused, valueRefused, workDone] = [
-  ({ refused_queries_percent: known, queries, admitted }) => known ?? (100 * (queries - admitted)) / queries,
-  (figures) => figures.refused_percent,
-  (figures) => figures.work_percent,
+  ({ refused_queries_percent: known, queries, admitted, timeliness }) =>
+    known ?? (100 * (timeliness?.missed ?? queries - admitted)) / queries,
+  (figures) => figures.timeliness?.missed_percent ?? figures.refused_percent,
+  (figures) => (figures.timeliness ?? figures).work_percent,
 ];
+
+/** With deadlines, every count of refusals also has the queries that gave up or ended late, and the page says so. */
+const TIMED = runs.some((run) => run.summary.timeliness);
+const [REFUSED, REFUSALS, ADMITTED, DONE] = TIMED
+  ? ["missed", "Misses", "on time", "done on time"]
+  : ["refused", "Refusals", "admitted", "done"];
 
 const BILL_TERM = tracesPerMonth ? "a month" : "over the trace";
 
@@ -54,6 +61,8 @@ const CAUSES = {
   budget: "Its tenant's budget for transfers was too small or spent",
   max_query_usd: "Moving its data would cost more than its tenant's max_query_usd",
   max_usd: "Moving its data would cost more than its max_usd",
+  short_of_spare: "It had no floor, and too little spare capacity reached it in time",
+  overran: "It had a floor, but started later or ran longer than that allowed for",
   unreachable: "A site, link or cell that it needs did not answer in time",
 };
 
@@ -69,6 +78,7 @@ const KINDS = {
   LINK: ["link", gbps],
   CORE_QUOTA: ["quota of cores of", cores],
   BANDWIDTH_QUOTA: ["quota of bandwidth of", gbps],
+  RUNNING_QUOTA: ["quota of running queries of", (amount) => `${number(amount)} at once`],
   DAILY_BUDGET: ["daily budget of", dollars],
   MONTHLY_BUDGET: ["monthly budget of", dollars],
   BILL_CAP: ["max_query_usd of", dollars],
@@ -96,6 +106,8 @@ function runTitle(run) {
 function showAnswer() {
   const sites = subject.tracks.filter((track) => !track.link).length;
   const span = clock(periods, periods.span_s);
+  for (const word of document.querySelectorAll(".refused")) word.textContent = REFUSED;
+  byId("refusals").textContent = REFUSALS;
   document.title = `Tollgate replay: ${title}`;
   byId("about").textContent =
     `Tollgate replay of ${title}: ${counted(subject.summary.queries, "query", "queries")}${periods.span_s ? ` over ${span}` : ""}, on ${counted(sites, "site", "sites")}`;
@@ -105,7 +117,13 @@ function showAnswer() {
     Math.abs(saved) < 1e-6
       ? "at the same bill"
       : `for ${dollars(Math.abs(saved))} ${saved > 0 ? "less" : "more"} ${BILL_TERM}`;
+<<<<<<< HEAD
   const refusals = `${runTitle(subject)}, ${percent(queriesRefused(then))} of queries are refused${REFUSAL_TERM}`;
+||||||| constructed merge base
+  const refusals = `${runTitle(subject)}, ${percent(queriesRefused(then))} of queries are refused`;
+=======
+  const refusals = `${runTitle(subject)}, ${percent(queriesRefused(then))} of queries are ${REFUSED}`;
+>>>>>>> 55539368
   byId("headline").textContent =
     today === subject ? `${refusals}.` : `${refusals}, against ${percent(queriesRefused(now))} today, ${money}.`;
 
@@ -116,9 +134,19 @@ function showAnswer() {
         "div",
         { class: "card", style: `border-top-color:${run.color}` },
         html("h2", {}, runTitle(run)),
+<<<<<<< HEAD
         figure(percent(queriesRefused(run.totals)), `of queries refused${REFUSAL_TERM}`),
         VALUES_MATTER ? figure(percent(valueRefused(run.totals)), `of the value refused${REFUSAL_TERM}`) : "",
         figure(percent(workDone(run.totals)), `of the work done${REFUSAL_TERM}`),
+||||||| constructed merge base
+        figure(percent(queriesRefused(run.totals)), "of queries refused"),
+        VALUES_MATTER ? figure(percent(valueRefused(run.totals)), "of the value refused") : "",
+        figure(percent(workDone(run.totals)), "of the work done"),
+=======
+        figure(percent(queriesRefused(run.totals)), `of queries ${REFUSED}`),
+        VALUES_MATTER ? figure(percent(valueRefused(run.totals)), `of the value ${REFUSED}`) : "",
+        figure(percent(workDone(run.totals)), `of the work ${DONE}`),
+>>>>>>> 55539368
         figure(dollars(run.totals.usd), `for transfers ${BILL_TERM}`),
       ),
     ),
@@ -127,6 +155,7 @@ function showAnswer() {
     !IS_WHAT_IF && today !== subject
       ? `Today's way of running is taken to be “${today.name}”. ${explain(today.name)}`
       : "",
+    TIMED ? "A query is missed if it is refused, gives up or ends after its deadline." : "",
     "Work is cores times running time.",
     tracesPerMonth
       ? `A month is 30 days of traffic like these ${span}.`
@@ -159,7 +188,9 @@ function showReasons() {
     );
   }
   if (!refused) {
-    byId("reasons").append(html("p", {}, overruns.length ? "None is refused within the trace." : "None is refused."));
+    byId("reasons").append(
+      html("p", {}, overruns.length ? `None is ${REFUSED} within the trace.` : `None is ${REFUSED}.`),
+    );
     return;
   }
   const items = subject.causes.map(({ name, refused: count, reason, example }) =>
@@ -189,11 +220,19 @@ function effect({ summary, totals, after_end_percent: afterEnd }) {
   const more = totals.usd - now.usd;
   const money = Math.abs(more) < 1e-6 ? "the same" : `${dollars(Math.abs(more))} ${more > 0 ? "more" : "less"}`;
   return [
+<<<<<<< HEAD
     `Refusals go ${shift(queriesRefused)} of queries${ofValue}${REFUSAL_TERM}.`,
     afterEnd
       ? `Some got in only once the traffic had stopped. If it went on, ${percent(valueRefused(totals) + afterEnd)} of the value might be refused.`
       : "",
     `Work done goes ${shift(workDone)}.`,
+||||||| constructed merge base
+    `Refusals go ${shift(queriesRefused)} of queries${ofValue}.`,
+    `Work done goes ${shift(workDone)}.`,
+=======
+    `${REFUSALS} go ${shift(queriesRefused)} of queries${ofValue}.`,
+    `Work ${DONE} goes ${shift(workDone)}.`,
+>>>>>>> 55539368
     `Transfers cost ${money} ${BILL_TERM}.`,
     summary.delayed ? delays(summary) : "",
   ].join(" ");
@@ -219,7 +258,7 @@ function showChanges() {
   } else if (changes.tried.length) {
     const items = changes.tried.map((description) => html("li", { class: "note" }, `${description}.`));
     section.append(
-      html("p", {}, `These were tried, and none cut the refused value by more than chance:`),
+      html("p", {}, `These were tried, and none cut the ${REFUSED} value by more than chance:`),
       html("ul", {}, ...items),
     );
   } else {
@@ -228,7 +267,7 @@ function showChanges() {
         "p",
         {},
         valueRefused(subject.totals) || subject.causes.length
-          ? "No change was tried. See the causes of the refusals."
+          ? `No change was tried. See the causes of the ${REFUSALS.toLowerCase()}.`
           : "Nothing is needed.",
       ),
     );
@@ -241,7 +280,7 @@ function showChanges() {
   const onLinks = sum(links.map((one) => one.blame)) / sum(subject.periods.map((one) => one.refused_value));
   // A full site has full links out of it, so they are not blamed where the trials find a larger site the best cure.
   if (onLinks > 0.25 && changes.best[0]?.obstacle !== "SITE") {
-    const text = `Links are behind ${percent(100 * onLinks)} of the refused value, so copies of the busiest tables may help. “tollgate advise” finds them.`;
+    const text = `Links are behind ${percent(100 * onLinks)} of the ${REFUSED} value, so copies of the busiest tables may help. “tollgate advise” finds them.`;
     section.append(html("p", {}, text));
   }
 }
@@ -254,18 +293,26 @@ function showTradeOff() {
   if (today !== subject) marks.push(point("today", today.totals, today));
   byId("trade-off").replaceChildren(
     [...curve, ...marks].some((one) => one.y > 0)
-      ? scatter(`Value refused, by the transfer bill ${BILL_TERM}`, curve, marks)
-      : html("p", {}, "No value is refused at any setting."),
+      ? scatter(`Value ${REFUSED}, by the transfer bill ${BILL_TERM}`, curve, marks)
+      : html("p", {}, `No value is ${REFUSED} at any setting.`),
   );
   const row = (name, totals) => [name, percent(valueRefused(totals)), percent(workDone(totals)), dollars(totals.usd)];
   byId("settings").replaceChildren(
     table(
       "Settings of admission_usd",
+<<<<<<< HEAD
       ["admission_usd", `Value refused${REFUSAL_TERM}`, "Work done", `Bill ${BILL_TERM}`],
+||||||| constructed merge base
+      ["admission_usd", "Value refused", "Work done", `Bill ${BILL_TERM}`],
+=======
+      ["admission_usd", `Value ${REFUSED}`, `Work ${DONE}`, `Bill ${BILL_TERM}`],
+>>>>>>> 55539368
       [...tradeOff.map((one) => row(number(one.admission_usd), one.totals)), row("as set", subject.totals)],
     ),
   );
 }
+
+const NO_ADMISSION = "Every query starts at its lowest bill, with no quotas or budgets.";
 
 /** @type {(name: string) => string} */
 const explain = (name) =>
@@ -277,6 +324,9 @@ const explain = (name) =>
     cheapest: "Takes the placement with the lowest transfer bill that fits, first come, first served.",
     balance: "Steers work to the emptier sites and links by a fixed price curve, and admits whatever fits.",
     fixed: "Like balance, but refuses a query whose price is above its value.",
+    fair: `${NO_ADMISSION} Those that share a site or link get equal shares of it, or all that they need.`,
+    "smallest-first": `${NO_ADMISSION} Sites and links serve first those that need least for their value.`,
+    "site-queue": `${NO_ADMISSION} Each waits its turn for room, and then runs at full speed.`,
     edited: "Tollgate, on the estate with your changes.",
     "as it is": "Tollgate, on the estate without them.",
     hindsight:

@@ -11,11 +11,25 @@ function showPolicies() {
   const gap = cheapest - bound?.refused_percent;
   const heads = [
     "Run",
+<<<<<<< HEAD
     ...(VALUES_MATTER ? ["Queries refused"] : []),
     "Value refused",
     "Work admitted",
     "Largest 1% admitted",
     "Bill",
+||||||| constructed merge base
+    ...(VALUES_MATTER ? ["Queries refused"] : []),
+    "Value refused",
+    "Work admitted",
+    "Largest 1% admitted",
+    `Bill ${BILL_TERM}`,
+=======
+    ...(VALUES_MATTER ? [`Queries ${REFUSED}`] : []),
+    `Value ${REFUSED}`,
+    `Work ${ADMITTED}`,
+    TIMED ? "Value refused" : "Largest 1% admitted",
+    `Bill ${BILL_TERM}`,
+>>>>>>> 55539368
     "Median wait",
     "p99 wait",
   ];
@@ -24,15 +38,23 @@ function showPolicies() {
     ...(VALUES_MATTER ? [percent(queriesRefused(summary))] : []),
     bar(percent(valueRefused(summary)), valueRefused(summary) / worst, color),
     percent(workDone(summary)),
+<<<<<<< HEAD
     percent(summary.largest_admitted_percent),
     dollars(summary.usd + (upkeep * periods.span_s) / 86400),
+||||||| constructed merge base
+    percent(summary.largest_admitted_percent),
+    dollars(totals.usd),
+=======
+    percent(TIMED ? summary.refused_percent : summary.largest_admitted_percent),
+    dollars(totals.usd),
+>>>>>>> 55539368
     ...[summary.median_wait_s, summary.p99_wait_s].map((waitS) => `${waitS.toFixed(2)} s`),
     ...(gap > 1e-6 ? [`${Math.round((100 * (cheapest - summary.refused_percent)) / gap)}%`] : []),
   ]);
   if (gap > 1e-6) heads.push("Gap closed");
   if (bound) {
     const least = bar(`≥ ${percent(bound.refused_percent)}`, bound.refused_percent / worst, INK);
-    rows.push([key("hindsight", INK), ...heads.slice(1).map((head) => (head === "Value refused" ? least : ""))]);
+    rows.push([key("hindsight", INK), ...heads.slice(1).map((head) => (head === `Value ${REFUSED}` ? least : ""))]);
   }
   byId("policies").append(table("The runs side by side", heads, rows));
   const names = [...runs.map((run) => run.name), ...(bound ? ["hindsight"] : [])];
@@ -64,10 +86,10 @@ function showPlots() {
   );
   byId("legend").replaceChildren(...[...served, offered].map((one) => key(one.name, one.color)));
   byId("plots").replaceChildren(
-    plot("Queries admitted a minute", periods, [...served, offered], number),
-    plot("Share of the arriving value that is refused", periods, refused, percent),
+    plot(`Queries ${ADMITTED} a minute`, periods, [...served, offered], number),
+    plot(`Share of the arriving value that is ${REFUSED}`, periods, refused, percent),
     plot(
-      `Value refused so far`,
+      `Value ${REFUSED} so far`,
       periods,
       each((run) => running(run.periods.map((one) => one.refused_value))),
       number,
@@ -126,12 +148,18 @@ function showEnlargements() {
       ...(bound ? [among(priced, one) ? number(among(priced, one).gain) : "–"] : []),
     ];
   });
-  const heads = ["Resource", "Refusals that name it", "Capacity", "Mean fill", "Largest need that never fits"];
+  const heads = [
+    "Resource",
+    TIMED ? "Misses that it is behind" : "Refusals that name it",
+    "Capacity",
+    "Mean fill",
+    "Largest need that never fits",
+  ];
   const none = subject.causes.length
-    ? "No site, link, quota or budget is behind the refusals: see the reasons above."
+    ? `No site, link, quota or budget is behind the ${REFUSALS.toLowerCase()}: see the reasons above.`
     : subject.totals.overruns.length
       ? "No query is refused within the trace, but a budget runs out later in the month: see the reasons above."
-      : "Nothing: no query is refused.";
+      : `Nothing: no query is ${REFUSED}.`;
   byId("enlarge").append(
     rows.length ? table("What to enlarge", bound ? [...heads, "Value for 1% more"] : heads, rows) : none,
   );
@@ -181,7 +209,7 @@ function showRefusals() {
       runs.map((_, run) => ({ queries: together(run, "queries"), refused: together(run, "refused") })),
     ]);
   }
-  byId("tenants").append(refusalTable("Tenant, most refusals first", tenants));
+  byId("tenants").append(refusalTable(`Tenant, most ${REFUSALS.toLowerCase()} first`, tenants));
 }
 
 /** Darkens slowly at first, so that the last few percent stand out. @type {Scale} */

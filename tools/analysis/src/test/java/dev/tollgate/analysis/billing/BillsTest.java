@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.BillingPeriod;
-import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
@@ -14,6 +13,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.replay.ReplaySummary;
+import dev.tollgate.replay.Timeliness;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +43,21 @@ class BillsTest {
                 .containsExactly(tuple("*", BillingPeriod.DAY, 20.0));
     }
 
+    @Test
+    void aQueryThatGaveUpIsChargedInFullAndIsNotRefusedASecondTime() {
+        Bills bills = bills("{'name': 'ana', 'max_monthly_usd': 300}");
+        admit(bills, "ana", 10);
+        run(bills, "ana", 10, 1);
+        Timeliness halfMissed = new Timeliness(1, 50, 0, 50, 12);
+        Totals month = bills.overMonth(
+                new ReplaySummary(2, 2, 0, 100, 0, 20, 0, 0, 0, 0, Map.of(), 0, 0, 0, halfMissed), 30, 0);
+        assertThat(month.usd()).isCloseTo(30 * 12 * 0.5, within(1e-9));
+        assertThat(month.refusedPercent()).isCloseTo(50 + 50 * 0.5, within(1e-9));
+    }
+
     /** With $1 a day for the upkeep of copies. */
     private static Totals month(String limits) {
-        String topology = "{'sites': [{'name': 'a', 'region': 'r', 'servers': 1, 'cores_per_server': 8}], 'links': [],"
-                + " 'tenants': [" + limits + "]}";
-        Bills bills = new Bills(
-                Estate.of(Json.parse(topology.replace('\'', '"').getBytes(StandardCharsets.UTF_8), Topology.class)));
+        Bills bills = bills(limits);
         admit(bills, "ana", 10);
         admit(bills, "ben", 10);
         admit(bills, "ana", 0);
@@ -56,9 +65,28 @@ class BillsTest {
         return bills.overMonth(new ReplaySummary(4, 4, 0, 100, 0, 20, 0, 0, 0, 0, Map.of(), 0, 0, 0, null), 30, 1);
     }
 
+    private static Bills bills(String limits) {
+        String topology = "{'sites': [{'name': 'a', 'region': 'r', 'servers': 1, 'cores_per_server': 8}], 'links': [],"
+                + " 'tenants': [" + limits + "]}";
+        return new Bills(
+                Estate.of(Json.parse(topology.replace('\'', '"').getBytes(StandardCharsets.UTF_8), Topology.class)));
+    }
+
     private static void admit(Bills bills, String tenant, double usd) {
+        run(bills, tenant, usd, 5);
+    }
+
+    private static void run(Bills bills, String tenant, double usd, double doneS) {
         Query query = Query.of("q", 5, List.of(Input.of(List.of("a"), 1, 4))).withTenant(tenant);
         Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of("a", 4000L), Map.of()), usd);
+<<<<<<< HEAD
         bills.add(new TraceLine(0, 5, query), new Decision.Admission("q", placement, 0, 1), usd);
+||||||| constructed merge base
+        bills.add(new TraceLine(0, 5, query), new Decision.Admission("q", placement, 0, 1));
+=======
+        TraceLine line = new TraceLine(0, 5, query);
+        bills.offered(line);
+        bills.ended(line, placement, doneS, doneS == line.runsS());
+>>>>>>> 55539368
     }
 }

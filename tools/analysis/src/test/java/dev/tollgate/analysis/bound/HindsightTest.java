@@ -11,6 +11,7 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -59,6 +60,46 @@ class HindsightTest {
                 .isZero();
     }
 
+    @Test
+    void aLongQueryPausesForAnUrgentOneOnlyIfItCanSlow() {
+        Estate one = Estate.of(new Topology(List.of(site("a", 10)), List.of()));
+        Query batch =
+                Query.of("batch", 1000, List.of(Input.of(List.of("a"), 0, 10))).withFinishWithinS(1100.0);
+        TraceLine urgent =
+                new TraceLine(500, 100, Query.of("urgent", 100, batch.inputs()).withFinishWithinS(100.0));
+
+        assertThat(inShortSlots(one, List.of(new TraceLine(0, 1000, batch), urgent))
+                        .refusedPercent())
+                .isZero();
+        assertThat(inShortSlots(one, List.of(new TraceLine(0, 1000, batch.withCanSlow(false)), urgent))
+                        .refusedPercent())
+                .isBetween(48.0, 50.0);
+    }
+
+    @Test
+    void queriesWithOneDeadlineShareTheCoreSecondsUntilThenThoughEachIsTooLargeForTheSite() {
+        Estate one = Estate.of(new Topology(List.of(site("a", 10)), List.of()));
+        Query wide = Query.of("q", 100, List.of(new Input("", List.of("a"), 0, 20, 0, false, null, null)))
+                .withFinishWithinS(599.0);
+
+        assertThat(inShortSlots(one, Collections.nCopies(10, new TraceLine(0, 100, wide)))
+                        .mostValue())
+                .isBetween(3 - 1e-6, 3.1);
+    }
+
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void deadlinesAllowAtLeastTheBestScheduleThatOnlyWaits(int seed) {
+        List<TraceLine> waiting = randomTrace(seed, 80, 1, true);
+        List<TraceLine> timed = waiting.stream()
+                .map(line -> line.withQuery(line.query().withFinishWithinS(4.0)))
+                .toList();
+        Bound bound = bound(RING, timed);
+
+        assertThat(bound.mostValue())
+                .isBetween(ExactSchedule.mostValue(RING, waiting, false) - 1e-6, 0.97 * bound.offeredValue());
+    }
+
     /** Of each burst only one query fits, and a coarse slot would let several take turns. */
     @Test
     void shortQueriesGetSlotsFineEnoughToSeeThemClash() {
@@ -95,6 +136,10 @@ class HindsightTest {
                         .refusedPercent())
                 .isEqualTo(100);
         assertThat(bound(RING, List.of()).refusedPercent()).isZero();
+    }
+
+    private static Bound inShortSlots(Estate estate, List<TraceLine> trace) {
+        return new Hindsight(null, 0, 10).bound(estate, trace, (round, rounds, percent) -> {});
     }
 
     private static Bound bound(Estate estate, List<TraceLine> trace) {

@@ -2,7 +2,6 @@ package dev.tollgate.analysis.usage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.UsageRow;
 import java.io.IOException;
 import java.util.List;
@@ -11,12 +10,23 @@ import org.junit.jupiter.api.Test;
 
 class UsageTextTest {
     @Test
+    void aLabelStaysText() throws IOException {
+        List<UsageRow> rows = List.of(
+                new UsageRow("label:a;=b", null, null, 1, 0, 0, 0, 0, null, null, Map.of(), null, "=1\033", 2.0));
+        assertThat(UsageText.csv(rows, true)).contains("\"label:a;'=b\"", "\"'=1\uFFFD\",2.000000");
+        assertThat(UsageText.table("label:a", rows))
+                .contains("cores' USD", "2.00")
+                .doesNotContain("\033");
+    }
+
+    @Test
     void aTenantsNameStaysText() throws IOException {
         List<UsageRow> rows = List.of(" =1+1", "x;@SUM(A1)", "a\"b\n\033[2J", "data-eng").stream()
-                .map(name -> new UsageRow("tenant", name, null, 1, 0, 0, 0, 1e-4, null, null, Map.of(), null))
+                .map(name ->
+                        new UsageRow("tenant", name, null, 1, 0, 0, 0, 1e-4, null, null, Map.of(), null, null, null))
                 .toList();
-        assertThat(UsageText.csv(rows))
+        assertThat(UsageText.csv(rows, false))
                 .contains("\"' =1+1\"", "\"x;'@SUM(A1)\"", "\"a\"\"b\uFFFD\uFFFD[2J\"", "\"data-eng\"", ",0.000100,");
-        assertThat(UsageText.table(Grouping.TENANT, rows)).hasLineCount(5).doesNotContain("\033");
+        assertThat(UsageText.table("tenant", rows)).hasLineCount(5).doesNotContain("\033");
     }
 }

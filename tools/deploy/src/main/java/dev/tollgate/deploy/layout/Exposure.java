@@ -4,6 +4,7 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.objects.S3Address;
 import dev.tollgate.transport.ExposedFolder;
 import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
@@ -32,6 +33,18 @@ public record Exposure(
             if (!seen.add(folder.name() + " at " + folder.site())) {
                 throw new InvalidInputException("folders", "has " + folder.name() + " at " + folder.site() + " twice.");
             }
+            if (folder.liesInABucket()) {
+                checkAddress(folder);
+            }
+        }
+    }
+
+    private static void checkAddress(ExposedFolder folder) {
+        try {
+            S3Address.parse(folder.path());
+        } catch (IllegalArgumentException wrong) {
+            throw new InvalidInputException(
+                    "folders", "has a wrong path for " + folder.name() + ": " + wrong.getMessage());
         }
     }
 
@@ -71,6 +84,21 @@ public record Exposure(
     }
 
     public List<ExposedFolder> at(String site) {
+<<<<<<< HEAD
         return folders.stream().filter(folder -> folder.site().equals(site)).toList();
+||||||| constructed merge base
+        return folders.stream()
+                .filter(folder -> folder.site().equals(site))
+                .map(folder -> ExposedFolder.ALL_TENANTS.equals(folder.tenants())
+                        ? new ExposedFolder(
+                                folder.name(), site, folder.path(), folder.allowedSites(), null, folder.immutable())
+                        : folder)
+                .toList();
+=======
+        return folders.stream()
+                .filter(folder -> folder.site().equals(site))
+                .map(folder -> ExposedFolder.ALL_TENANTS.equals(folder.tenants()) ? folder.openToAll() : folder)
+                .toList();
+>>>>>>> 55539368
     }
 }

@@ -4,13 +4,13 @@ import dev.tollgate.model.Cell;
 import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
-import dev.tollgate.model.ReplayOnly;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,8 +20,16 @@ import org.jspecify.annotations.Nullable;
  * @param replicas in each cell: 3 or 5. By default five, where the estate has the sites for them.
  * @param replicaSites by cell, for those whose replicas are placed by hand. The first site leads a new cell.
  */
-public record Founding(@Nullable Integer cells, @Nullable Integer replicas, Map<String, List<String>> replicaSites) {
+public record Founding(
+        @Nullable Integer cells,
+        @Nullable Integer replicas,
+        Map<String, List<String>> replicaSites,
+        Resilience resilience) {
     public static final Founding DEFAULT = new Founding(null, null, Map.of());
+
+    public Founding(@Nullable Integer cells, @Nullable Integer replicas, Map<String, List<String>> replicaSites) {
+        this(cells, replicas, replicaSites, Resilience.UNCHANGED);
+    }
 
     public Founding {
         if (replicas != null && replicas != 3 && replicas != 5) {
@@ -38,12 +46,16 @@ public record Founding(@Nullable Integer cells, @Nullable Integer replicas, Map<
 
     /** Each call founds another cluster, with an ID of its own. */
     public ClusterConfig charter(Topology topology) {
-        ReplayOnly.refuseDeadlines(topology);
         ClusterConfig usual = ClusterConfig.found(
                 topology,
                 cells == null ? CellLayout.byRegion(topology, replicas) : CellLayout.of(topology, cells, replicas));
         checkNames(usual);
-        return new ReplicaSites(replicaSites)
+        Map<String, List<String>> sites = new TreeMap<>(replicaSites);
+        if (resilience.survive() == Resilience.Survive.REGION) {
+            SitePicker picker = new SitePicker(topology, List.of());
+            usual.cells().forEach(cell -> sites.putIfAbsent(cell.name(), picker.overRegions(cell.replicaSites())));
+        }
+        return new ReplicaSites(sites, Map.of(), resilience)
                 .applyTo(usual)
                 .withClusterId(HexFormat.of().toHexDigits(new SecureRandom().nextLong()));
     }

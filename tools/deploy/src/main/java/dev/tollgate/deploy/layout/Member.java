@@ -19,15 +19,25 @@ import org.jspecify.annotations.Nullable;
  */
 public record Member(String name, Role role, String site, String cell) {
     private static final int MAX_WORKERS = 2000;
+    private static final String STANDBY = "-standby-";
 
-    /** Each cell's replicas, preferred leader first, and then each site's agents, workers and relay. A new site adds to the end. */
+    /** Each cell's replicas, preferred leader first and standbys last, and then each site's agents, workers and relay. A new site adds to the end. */
     public static List<Member> of(
-            ClusterConfig config, ToIntFunction<String> agentsAtSite, IntUnaryOperator workersAtSite, boolean relays) {
+            ClusterConfig founded,
+            ReplicaSites replicaSites,
+            ToIntFunction<String> agentsAtSite,
+            IntUnaryOperator workersAtSite,
+            boolean relays) {
+        ClusterConfig config = replicaSites.applyTo(founded);
         List<Member> members = new ArrayList<>();
         for (Cell cell : config.cells()) {
             for (int i = 0; i < cell.replicaSites().size(); i++) {
                 String site = cell.replicaSites().get(i);
                 members.add(new Member(cell.name() + "-replica-" + (i + 1), Role.REPLICA, site, cell.name()));
+            }
+            List<String> standbys = replicaSites.standbysOf(cell.name());
+            for (int i = 0; i < standbys.size(); i++) {
+                members.add(new Member(cell.name() + STANDBY + (i + 1), Role.REPLICA, standbys.get(i), cell.name()));
             }
         }
         Estate estate = new Estate(config);
@@ -57,11 +67,16 @@ public record Member(String name, Role role, String site, String cell) {
     }
 
     public String roleName() {
-        return role.name().toLowerCase(Locale.ROOT);
+        return standby() ? "standby" : role.name().toLowerCase(Locale.ROOT);
     }
 
     public boolean replica() {
         return role == Role.REPLICA;
+    }
+
+    /** Whether it is a replica that begins without a vote. */
+    public boolean standby() {
+        return replica() && name.startsWith(cell + STANDBY);
     }
 
     public boolean carriesData() {

@@ -24,6 +24,7 @@ public final class Speeds {
     private final Sharing sharing;
     private final Map<String, Reservation> reservations = new HashMap<>();
     private final Map<String, Run> byId = new HashMap<>();
+    private final GuaranteeUse guarantees;
     private long started;
     private boolean roundIsDue;
 
@@ -31,6 +32,7 @@ public final class Speeds {
         this.estate = estate;
         this.scheduler = scheduler;
         this.sharing = sharing;
+        guarantees = new GuaranteeUse(estate, sharing);
     }
 
     public boolean isIdle() {
@@ -44,7 +46,13 @@ public final class Speeds {
         sharing.reserve(query.tenant(), amounts);
     }
 
+    /** Counts an admission against its tenant's guarantees, until it is released. */
+    public void drawGuarantees(Query query, Placement placement) {
+        guarantees.draw(query, placement);
+    }
+
     public void release(String id) {
+        guarantees.release(id);
         stop(id);
         Reservation ended = requireNonNull(reservations.remove(id));
         sharing.release(ended.tenant(), ended.amounts());

@@ -19,6 +19,7 @@ final class StampedHistory implements History {
 
     private final Map<String, Version> latest = new HashMap<>();
     private final Consumer<Event> listener;
+    private long archivedSeq;
 
     /** The ledger reads no others again, and a long replay could not keep them all. */
     private final NavigableMap<Long, Event> beforeTheDigest = new TreeMap<>();
@@ -56,7 +57,18 @@ final class StampedHistory implements History {
 
     @Override
     public @Nullable Decided find(String id) {
-        return findAsOf(id, Long.MAX_VALUE);
+        return findKept(id, Long.MAX_VALUE);
+    }
+
+    /** Null for an ID that only the archive has. */
+    @Nullable
+    Decided findKept(String id, long seq) {
+        Version version = asOf(latest.get(id), seq);
+        return version == null || (version.seq <= archivedSeq && version.decided.settled()) ? null : version.decided;
+    }
+
+    void leaveToArchive(long seq) {
+        archivedSeq = seq;
     }
 
     @Nullable

@@ -3,9 +3,11 @@ package dev.tollgate.replay.world;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Recipient;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Where a bug can be planted, to show that an invariant catches it. Watchers never see the planting. */
 public interface Tampering {
@@ -31,6 +33,16 @@ public interface Tampering {
 
     default Batch logged(Batch batch) {
         return batch;
+    }
+
+    /** What a new generation finds in the archive, in place of that. */
+    default @Nullable Decided archived(@Nullable Decided decided) {
+        return decided;
+    }
+
+    /** Whether the index of archived IDs has this one, which is archived. */
+    default boolean indexes(String id) {
+        return true;
     }
 
     default Snapshot restored(Snapshot snapshot) {

@@ -1,0 +1,67 @@
+package dev.tollgate.admission;
+
+import org.jspecify.annotations.Nullable;
+
+/** Puts gossip that lists only what has changed back together with the rest. */
+public final class WholeGossip {
+    private WholeGossip() {}
+
+    /** Whether {@code known} has all that the gossip leaves out. */
+    public static boolean canComplete(Message.Gossip gossip, Message.@Nullable Gossip known) {
+        Long since = gossip.since();
+        return since == null
+                || (known != null
+                        && known.epoch() == gossip.epoch()
+                        && known.charterVersion() == gossip.charterVersion()
+                        && known.stamp() >= since);
+    }
+
+    /** The gossip with all its lines. It takes over the arrays of {@code known}, which must be the last result. */
+    public static Message.Gossip complete(Message.Gossip gossip, Message.@Nullable Gossip known) {
+        Message.Gossip base = known == null ? gossip : known;
+        return gossip.withWholeLoans(
+                complete(gossip.asOwner(), base.asOwner()), complete(gossip.asBorrower(), base.asBorrower()));
+    }
+
+    private static Message.Offer complete(Message.Offer offer, Message.Offer known) {
+        int[] lines = offer.lines();
+        return new Message.Offer(
+                put(offer.lent(), lines, known.lent()),
+                put(offer.usedByOthers(), lines, known.usedByOthers()),
+                put(offer.allowance(), lines, known.allowance()),
+                offer.draining(),
+                putIfAny(offer.standing(), lines, known.standing()),
+                offer.term(),
+                putIfAny(offer.promised(), lines, known.promised()));
+    }
+
+    private static Message.Demand complete(Message.Demand demand, Message.Demand known) {
+        int[] lines = demand.lines();
+        boolean[] warm = lines == null ? demand.warm().clone() : known.warm();
+        for (int place = 0; lines != null && place < lines.length; place++) {
+            warm[lines[place]] = demand.warm()[place];
+        }
+        return new Message.Demand(
+                put(demand.returned(), lines, known.returned()),
+                put(demand.need(), lines, known.need()),
+                warm,
+                demand.term(),
+                putIfAny(demand.lacking(), lines, known.lacking()),
+                demand.held());
+    }
+
+    private static long @Nullable [] putIfAny(
+            long @Nullable [] figures, int @Nullable [] lines, long @Nullable [] all) {
+        return figures == null ? null : put(figures, lines, all == null ? figures : all);
+    }
+
+    private static long[] put(long[] figures, int @Nullable [] lines, long[] all) {
+        if (lines == null) {
+            return figures.clone();
+        }
+        for (int place = 0; place < lines.length; place++) {
+            all[lines[place]] = figures[place];
+        }
+        return all;
+    }
+}

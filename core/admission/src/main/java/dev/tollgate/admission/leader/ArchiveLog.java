@@ -1,0 +1,35 @@
+package dev.tollgate.admission.leader;
+
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Parts;
+import dev.tollgate.ledger.ArchiveMark;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.model.Capability;
+
+/** Logs how far the archive has come, which lets the replicas delete their copies. */
+final class ArchiveLog {
+    private final LeaderContext context;
+    private long proposedSeq;
+
+    ArchiveLog(LeaderContext context) {
+        this.context = context;
+        ArchiveMark logged = context.states().ledger().progress().archived();
+        proposedSeq = logged == null ? -1 : logged.lastSeq();
+    }
+
+    void register(Parts parts) {
+        parts.at(Parts.Moment.SWEEP, this::logUploads);
+    }
+
+    /** It waits until this leader has had the outcomes of those events. Until then it may still try to decide their IDs. */
+    private void logUploads() {
+        ArchiveMark mark = context.outbox().uploaded();
+        if (mark != null
+                && mark.lastSeq() > proposedSeq
+                && mark.lastSeq() <= context.states().ledger().lastSeq()
+                && context.states().estate().has(Capability.ARCHIVE)) {
+            proposedSeq = mark.lastSeq();
+            context.proposals().add(new Entry.Archived(mark), outcome -> {});
+        }
+    }
+}

@@ -1,0 +1,219 @@
+package dev.tollgate.admission.waiting;
+
+import dev.tollgate.admission.Message.TenantUse;
+import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.admission.waiting.Statements.Statement;
+import dev.tollgate.ledger.Claims;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Reasons;
+import dev.tollgate.spare.FairPart;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps room from tenants that hold their weighted part of a resource, while another that holds less waits for it.
+ *
+ * <p>The order of one cell's line is not enough for that. Small queries take each release before a larger one fits, and a
+ * cell gives what it frees to its own waiters before any other cell hears of it. So cells tell the owner what their tenants
+ * hold and want, and it tells each the others' sum. Like a hold, this is only a rule for planning.
+ */
+final class OwedRoom {
+    private static final long RECOUNTED_EVERY = Timeline.SECOND / 4;
+
+    /** On top of one waiter's need. It bounds what stands idle for a tenant that cannot use it, say for its low value. */
+    private static final double MOST_KEPT_SHARE = 0.1;
+
+    /** Of each resource, in a message and among those that are owed. */
+    private static final int MOST_TENANTS = 64;
+
+    private record Owed(String tenant, double part, long heldElsewhere, long need) {}
+
+    /** One resource, as it was last counted. What this cell's tenants hold is read afresh for each plan. */
+    private record Count(
+            Map<String, TenantUse> here,
+            Map<String, TenantUse> elsewhere,
+            Map<String, Double> parts,
+            List<Owed> owed,
+            Map<Integer, List<TenantUse>> newsByCell) {}
+
+    private final ResourceStates states;
+    private final Timeline time;
+    private final Statements statements;
+    private final RunningQueries running;
+    private final WeightedLine line;
+
+    private final Map<Attempt, Claims> needs = new HashMap<>();
+    private final Map<Integer, Map<String, TenantUse>> wants = new HashMap<>();
+    private final Map<Integer, Count> counts = new TreeMap<>();
+    private long countedAt = Timeline.LONG_AGO;
+
+    OwedRoom(LeaderContext context, Statements statements, RunningQueries running, WeightedLine line) {
+        states = context.states();
+        time = context.time();
+        this.statements = statements;
+        this.running = running;
+        this.line = line;
+    }
+
+    void waits(Attempt attempt, Decision.Rejection refusal) {
+        leaves(attempt);
+        if (line.tree().hasWeights() && !refusal.reason().equals(Reasons.UNREACHABLE)) {
+            Claims needed = Claims.NONE;
+            for (Decision.Blocker blocker : refusal.blockedBy()) {
+                // Guaranteed cores are no part of what is shared.
+                ResourceState blocked = states.named(blocker.resource());
+                ResourceState state =
+                        states.poolsOf(blocked).stream().findFirst().orElse(blocked);
+                needed = state.resource().isBudget() ? needed : needed.max(Claims.of(state.index, blocker.needed()));
+            }
+            needs.put(attempt, needed);
+            addWants(attempt.query.tenant(), needed, 1);
+        }
+    }
+
+    void leaves(Attempt attempt) {
+        Claims needed = needs.isEmpty() ? null : needs.remove(attempt);
+        if (needed != null) {
+            addWants(attempt.query.tenant(), needed, -1);
+        }
+    }
+
+    private void addWants(String tenant, Claims needed, int sign) {
+        for (int resource : needed.resources()) {
+            Map<String, TenantUse> byTenant = wants.computeIfAbsent(resource, absent -> new HashMap<>());
+            if (byTenant.merge(
+                                    tenant,
+                                    new TenantUse(tenant, 0, sign * needed.amountOf(resource), sign),
+                                    TenantUse::plus)
+                            .waiting()
+                    == 0) {
+                byTenant.remove(tenant);
+            }
+            wants.remove(resource, Map.of());
+        }
+    }
+
+    /** What the query must be planned around. */
+    Claims keptFrom(Attempt attempt) {
+        if (counts.isEmpty()) {
+            return Claims.NONE;
+        }
+        int[] resources = counts.keySet().stream().mapToInt(Integer::intValue).toArray();
+        return new Claims(resources, new long[resources.length])
+                .map((resource, none) -> keptFrom(attempt, states.get(resource)));
+    }
+
+    long keptFrom(Attempt attempt, ResourceState state) {
+        Count count = counts.isEmpty() ? null : counts.get(state.index);
+        String tenant = attempt.query.tenant();
+        if (count == null
+                || running.heldBy(tenant, state.index) + heldIn(count.elsewhere, tenant)
+                        < count.parts.getOrDefault(tenant, Double.MAX_VALUE)) {
+            return 0;
+        }
+        long kept = 0;
+        for (Owed other : count.owed) {
+            double lacks = other.part - other.heldElsewhere - running.heldBy(other.tenant, state.index);
+            // Within a cell, turns know the past too, and so are fairer where few queries fit at once.
+            if (2 * lacks >= other.need && !line.isAheadHere(tenant, other.tenant)) {
+                kept = Math.max(kept, Math.max(other.need, (long)
+                        Math.min(lacks, other.need + MOST_KEPT_SHARE * state.capacity())));
+            }
+        }
+        return Math.min(kept, state.free());
+    }
+
+    /** Those for which a query waits, here or in another cell. */
+    Set<Integer> resources() {
+        return counts.keySet();
+    }
+
+    /** A borrower's own uses, or from the owner those of all cells but that one. */
+    @Nullable
+    List<TenantUse> usesFor(int cell, ResourceState state) {
+        Count count = counts.get(state.index);
+        return count == null
+                ? null
+                : count.newsByCell.computeIfAbsent(
+                        cell,
+                        absent -> sum(count.here, state.owned ? statedBut(cell, state) : Map.of()).values().stream()
+                                .sorted(Comparator.comparingLong(use -> -use.held() - use.wanted()))
+                                .limit(MOST_TENANTS)
+                                .toList());
+    }
+
+    void sweep() {
+        if (!line.tree().hasWeights()) {
+            counts.clear();
+        } else if (time.now() >= countedAt + RECOUNTED_EVERY) {
+            countedAt = time.now();
+            counts.clear();
+            Set<Integer> resources = new TreeSet<>(wants.keySet());
+            resources.addAll(statements.resources());
+            resources.forEach(resource -> recount(states.get(resource)));
+        }
+    }
+
+    private void recount(ResourceState state) {
+        Map<String, TenantUse> elsewhere = statedBut(Estate.NONE, state);
+        Map<String, TenantUse> here = new HashMap<>(wants.getOrDefault(state.index, Map.of()));
+        if (here.isEmpty() && elsewhere.values().stream().noneMatch(use -> use.waiting() > 0)) {
+            return;
+        }
+        running.forEachHolder(
+                state.index, (tenant, held) -> here.merge(tenant, new TenantUse(tenant, held, 0, 0), TenantUse::plus));
+        Map<String, TenantUse> all = sum(here, elsewhere);
+        Map<String, Double> demands = new HashMap<>();
+        all.forEach((tenant, use) -> demands.put(tenant, (double) use.held() + use.wanted()));
+        Map<String, Double> parts = FairPart.byWeight((double) state.capacity(), demands, line.tree());
+        List<Owed> owed = new ArrayList<>();
+        for (TenantUse use : all.values()) {
+            double part = parts.getOrDefault(use.tenant(), 0.0);
+            if (use.waiting() > 0) {
+                owed.add(new Owed(use.tenant(), part, heldIn(elsewhere, use.tenant()), use.wanted() / use.waiting()));
+            }
+            // A tenant that gets all it wants has not reached its part.
+            if (part >= use.held() + use.wanted()) {
+                parts.remove(use.tenant());
+            }
+        }
+        owed.sort(Comparator.comparingDouble(one -> heldIn(all, one.tenant) - one.part));
+        counts.put(
+                state.index,
+                new Count(
+                        here, elsewhere, parts, owed.subList(0, Math.min(MOST_TENANTS, owed.size())), new HashMap<>()));
+    }
+
+    private Map<String, TenantUse> statedBut(int cell, ResourceState state) {
+        Map<String, TenantUse> uses = new HashMap<>();
+        for (Statement statement : statements.about(state)) {
+            if (statement.cell() != cell && statement.said().uses() != null) {
+                statement.said().uses().forEach(use -> uses.merge(use.tenant(), use, TenantUse::plus));
+            }
+        }
+        return uses;
+    }
+
+    private static Map<String, TenantUse> sum(Map<String, TenantUse> one, Map<String, TenantUse> other) {
+        Map<String, TenantUse> both = new HashMap<>(one);
+        other.forEach((tenant, use) -> both.merge(tenant, use, TenantUse::plus));
+        return both;
+    }
+
+    private static long heldIn(Map<String, TenantUse> uses, String tenant) {
+        TenantUse use = uses.get(tenant);
+        return use == null ? 0 : use.held();
+    }
+}

@@ -1,0 +1,114 @@
+package dev.tollgate.replica.archive;
+
+import dev.tollgate.formats.Json;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.TopologyView;
+import dev.tollgate.objects.ObjectInfo;
+import dev.tollgate.objects.ObjectStore;
+import dev.tollgate.objects.Payload;
+import dev.tollgate.objects.StoreException;
+import dev.tollgate.replica.store.CellArchive;
+import dev.tollgate.replica.store.DamagedFileException;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+
+/**
+ * What a generation and its restore tell each other through the archive. A stored format.
+ *
+ * <pre>
+ * GENERATION/BRANCH/configs/VERSION-FENCES.json   the cluster's configuration, of which no cell may be left to give a copy
+ * GENERATION/closed                               written by a restore. The old generation fences itself on seeing it.
+ * GENERATION/heirs/CELL                           written by a restore before it adds that cell
+ * </pre>
+ */
+public final class RestoreNotes {
+    private static final String CLOSED = "closed";
+    private static final String HEIRS = "heirs/";
+
+    private final ObjectStore store;
+    private String savedKey = "";
+    private volatile boolean closed;
+
+    public RestoreNotes(ObjectStore store) {
+        this.store = store;
+    }
+
+    /** The latest configuration and fences that the generation has uploaded. */
+    public TopologyView config(CellArchive archive) throws IOException {
+        String folder = configs(archive.prefix(), archive.branch());
+        List<ObjectInfo> saved = store.listAll(folder);
+        if (saved.isEmpty()) {
+            throw new DamagedFileException(folder, "it is empty");
+        }
+        return Json.parseReply(store.read(saved.get(saved.size() - 1)), TopologyView.class);
+    }
+
+    public void close(CellArchive archive) throws IOException {
+        putOnce(
+                archive.prefix() + CLOSED,
+                "This generation has been restored as another cell.\n".getBytes(StandardCharsets.UTF_8));
+    }
+
+    public void nameHeir(CellArchive archive, String cell) throws IOException {
+        putOnce(archive.prefix() + HEIRS + cell, cell.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** The cells that restores of the generation have meant to add. */
+    public List<String> heirsOf(CellArchive archive) throws IOException {
+        String folder = archive.prefix() + HEIRS;
+        return store.listAll(folder).stream()
+                .map(note -> note.key().substring(folder.length()))
+                .toList();
+    }
+
+    /** As of the last {@link #look}. */
+    boolean isClosed() {
+        return closed;
+    }
+
+    void look(String prefix) throws IOException {
+        try {
+            store.head(prefix + CLOSED);
+            closed = true;
+        } catch (StoreException fault) {
+            if (fault.kind() != StoreException.Kind.MISSING) {
+                throw fault;
+            }
+        }
+    }
+
+    /** Versions and fences only grow, so a deposed leader's late upload does not come last in a listing. */
+    void save(CellArchive archive, LedgerView ledger) throws IOException {
+        ClusterConfig config = ledger.estate().charter();
+        List<String> fenced = IntStream.range(0, config.cells().size())
+                .filter(ledger::fenced)
+                .mapToObj(cell -> config.cells().get(cell).name())
+                .toList();
+        String key = configs(archive.prefix(), archive.branch())
+                + String.format(Locale.ROOT, "%016d-%04d.json", config.version(), fenced.size());
+        if (!key.equals(savedKey)) {
+            archive.requireOwnStore();
+            putOnce(key, Json.bytes(TopologyView.of(config, false, fenced)));
+            archive.requireInOwnStore(store.head(key));
+            savedKey = key;
+        }
+    }
+
+    private static String configs(String prefix, long branch) {
+        return prefix + branch + "/configs/";
+    }
+
+    private void putOnce(String key, byte[] bytes) throws IOException {
+        try {
+            store.putIfAbsent(key, Payload.of(bytes));
+        } catch (StoreException fault) {
+            if (fault.kind() != StoreException.Kind.CHANGED) {
+                throw fault;
+            }
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package dev.tollgate.replica.raft;
+
+import dev.tollgate.model.CapacityView.ReplicaView;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rule for whether this replica is too sick to lead, and who should lead instead. It has no clock, thread or I/O.
+ * Slowness is judged only against the other replicas, so what slows them all changes nothing. See journal/sick-nodes.md.
+ *
+ * <pre>
+ * WELL --far slower than the others, for 2.5 s--> SLOW --no longer--> BACKING OFF --in time--> WELL
+ *                                                  ^----------------------+
+ * </pre>
+ *
+ * Only a replica that has given up the lead backs off, and twice as long each time, since some faults show only under a
+ * leader's load.
+ */
+final class Checkup {
+    /** What this replica has measured since the last review. {@code cores} is how many its process has used. */
+    record Reading(double syncMs, double lateMs, double cores, boolean full) {}
+
+    private static final double FAR_SLOWER_TIMES = 4;
+
+    /** Less is not worth a move, since the next site is often as much farther from the rest. */
+    private static final double LEAST_SYNC_MS = 50;
+
+    /** Lower, since a decision waits for a processor several times. */
+    private static final double LEAST_LATE_MS = 30;
+
+    /** A process that is late while it gets this much is overloaded, and would pass its load on with the lead. */
+    private static final double BUSY_CORES = 0.5;
+
+    private static final long CONFIRM_MS = 2500;
+
+    /** One pause of the process, however long, is little evidence. */
+    private static final long MOST_EVIDENCE_MS = 500;
+
+    private static final double WEIGHT_OF_LATEST = 0.25;
+    private static final long FIRST_BACKOFF_MS = Duration.ofSeconds(30).toMillis();
+    private static final long LONGEST_BACKOFF_MS = Duration.ofHours(1).toMillis();
+    private static final long FORGIVEN_MS = Duration.ofHours(6).toMillis();
+
+    private Vitals vitals = new Vitals(0, 0, 0, List.of(), false);
+    private @Nullable String slowness;
+    private long evidenceMs;
+    private long reviewedAtMs;
+    private long slowAtMs;
+    private long backoffMs;
+    private boolean backingOff;
+
+    Checkup(long nowMs) {
+        reviewedAtMs = nowMs;
+    }
+
+    /** Whether the reading would be far slower than a perfect replica's. */
+    static boolean isWorthComparing(Reading own) {
+        return own.syncMs > LEAST_SYNC_MS || own.lateMs > LEAST_LATE_MS;
+    }
+
+    Vitals vitals() {
+        return vitals;
+    }
+
+    /** Whether it is slow, or may soon be found so. */
+    boolean isSuspect() {
+        return evidenceMs > 0;
+    }
+
+    /** {@code others} are those of the replicas that have lately been heard. */
+    void review(Reading own, Collection<Vitals> others, long nowMs) {
+        weigh(symptom(own, others), Math.min(MOST_EVIDENCE_MS, nowMs - reviewedAtMs));
+        reviewedAtMs = nowMs;
+        List<String> ailments = new ArrayList<>();
+        if (slowness != null) {
+            ailments.add(slowness);
+            slowAtMs = nowMs;
+        }
+        if (own.full) {
+            ailments.add(ReplicaView.DISK_FULL);
+        }
+        backingOff &= nowMs - slowAtMs < backoffMs;
+        if (nowMs - slowAtMs > FORGIVEN_MS) {
+            backoffMs = 0;
+        }
+        vitals = new Vitals(
+                smoothed(vitals.syncMs(), own.syncMs),
+                smoothed(vitals.lateMs(), own.lateMs),
+                Math.max(vitals.peakCores(), own.cores),
+                List.copyOf(ailments),
+                backingOff);
+    }
+
+    /** With nobody to compare with, a replica that was slow stays so until its own figures are good. */
+    private @Nullable String symptom(Reading own, Collection<Vitals> others) {
+        if (others.isEmpty()) {
+            return isWorthComparing(own) ? slowness : null;
+        }
+        // A starved process is also late to write, which is not its disk's fault.
+        double diskMs = own.syncMs - FAR_SLOWER_TIMES * Math.max(own.lateMs, vitals.lateMs());
+        if (holdsForHalf(others, other -> syncsFarSlower(diskMs, other))) {
+            return ReplicaView.SLOW_DISK;
+        }
+        // Under equal quotas only the leader is throttled. So the other must have shown that it can get more.
+        boolean starved = own.cores < BUSY_CORES
+                && holdsForHalf(others, other -> wakesFarLater(own.lateMs, other) && other.peakCores() > 2 * own.cores);
+        return starved ? ReplicaView.SHORT_OF_CPU : null;
+    }
+
+    /** A good reading outweighs two bad ones, so hiccups do not add up. */
+    private void weigh(@Nullable String symptom, long elapsedMs) {
+        evidenceMs = Math.max(0, Math.min(CONFIRM_MS, evidenceMs + (symptom != null ? elapsedMs : -2 * elapsedMs)));
+        if (evidenceMs == 0) {
+            slowness = null;
+        } else if (evidenceMs == CONFIRM_MS && symptom != null) {
+            slowness = symptom;
+        }
+    }
+
+    /**
+     * Whom this replica, as the leader, should hand over to now.
+     *
+     * @param followers the voters that keep up with the log, the best placed first
+     */
+    Optional<String> successor(Map<String, Vitals> followers, Predicate<Set<String>> isMajority) {
+        Map<String, Vitals> able = new LinkedHashMap<>(followers);
+        if (slowness != null) {
+            able.values().removeIf(other -> other.slow() || !isFarQuicker(other));
+            // Without a quick majority, the successor's commits would wait for a slow replica all the same.
+            if (!isMajority.test(able.keySet())) {
+                return Optional.empty();
+            }
+            // Slowness that follows the lead would otherwise send it round the cell without end.
+            able.values().removeIf(other -> backingOff && other.backingOff());
+        } else {
+            able.values().removeIf(other -> !vitals.full() || !other.wantsLead());
+        }
+        return able.entrySet().stream()
+                .min(Map.Entry.comparingByValue(
+                        Comparator.comparing(Vitals::full).thenComparing(Vitals::backingOff)))
+                .map(Map.Entry::getKey);
+    }
+
+    /** A handover that is tried again counts once. */
+    void handedOver() {
+        if (slowness != null && !backingOff) {
+            backingOff = true;
+            backoffMs = Math.min(LONGEST_BACKOFF_MS, Math.max(FIRST_BACKOFF_MS, 2 * backoffMs));
+        }
+    }
+
+    /** This replica is known to be slow, so half the margin will do, and a follower's noise does not delay the move. */
+    private boolean isFarQuicker(Vitals other) {
+        return syncsFarSlower(2 * vitals.syncMs(), other) || wakesFarLater(2 * vitals.lateMs(), other);
+    }
+
+    /** On a crowded machine a sync also waits for a processor. */
+    private static boolean syncsFarSlower(double syncMs, Vitals other) {
+        return syncMs > FAR_SLOWER_TIMES * (other.syncMs() + other.lateMs()) + LEAST_SYNC_MS;
+    }
+
+    private static boolean wakesFarLater(double lateMs, Vitals other) {
+        return lateMs > FAR_SLOWER_TIMES * other.lateMs() + LEAST_LATE_MS;
+    }
+
+    private static boolean holdsForHalf(Collection<Vitals> others, Predicate<Vitals> test) {
+        return 2 * others.stream().filter(test).count() >= others.size();
+    }
+
+    private static double smoothed(double before, double latest) {
+        return before + WEIGHT_OF_LATEST * (latest - before);
+    }
+}

@@ -1,0 +1,27 @@
+package dev.tollgate.replica.raft;
+
+import dev.tollgate.model.CapacityView.ReplicaView;
+import java.util.List;
+
+/**
+ * What a replica tells the others about its disk and processor.
+ *
+ * @param syncMs how long entries have lately waited for its disk
+ * @param lateMs how long a thread has lately waited for a processor
+ * @param peakCores the most that its process has ever used, and so is known to be allowed
+ * @param ailments as in {@link ReplicaView}
+ * @param backingOff it gave up the lead for slowness, and has not been well for long
+ */
+record Vitals(double syncMs, double lateMs, double peakCores, List<String> ailments, boolean backingOff) {
+    boolean slow() {
+        return ailments.contains(ReplicaView.SLOW_DISK) || ailments.contains(ReplicaView.SHORT_OF_CPU);
+    }
+
+    boolean full() {
+        return ailments.contains(ReplicaView.DISK_FULL);
+    }
+
+    boolean wantsLead() {
+        return ailments.isEmpty() && !backingOff;
+    }
+}

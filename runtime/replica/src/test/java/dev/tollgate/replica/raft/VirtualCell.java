@@ -1,0 +1,129 @@
+package dev.tollgate.replica.raft;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+
+/** Replicas' {@link Delays} and {@link Checkup}s in virtual time, on disks and processors with seeded noise. */
+final class VirtualCell {
+    private static final long TICK_MS = 10;
+    private static final long LOOK_MS = 250;
+    private static final long POLL_MS = 1500;
+    private static final long ENTRY_MS = 50;
+
+    /** The first is the preferred one. */
+    final List<Machine> machines = new ArrayList<>();
+
+    Machine leader;
+    int handovers;
+    boolean idle;
+
+    private final SplittableRandom random;
+    private long nowMs;
+    private long lastIndex;
+    private long probationSinceMs;
+
+    VirtualCell(int size, long seed) {
+        random = new SplittableRandom(seed);
+        for (int number = 0; number < size; number++) {
+            machines.add(new Machine(String.valueOf(number)));
+        }
+        leader = machines.get(0);
+    }
+
+    void pass(double seconds) {
+        for (long endMs = nowMs + (long) (seconds * 1000); nowMs < endMs; nowMs += TICK_MS) {
+            lastIndex += !idle && nowMs % ENTRY_MS == 0 ? 1 : 0;
+            machines.forEach(Machine::tick);
+            if (nowMs % LOOK_MS == 0) {
+                machines.forEach(Machine::look);
+                lead();
+            }
+        }
+    }
+
+    private void lead() {
+        leader.checkup
+                .successor(leader.others(), some -> 2 * some.size() > machines.size())
+                .ifPresent(name -> {
+                    leader.checkup.handedOver();
+                    leader = machines.get(Integer.parseInt(name));
+                    handovers++;
+                });
+        Machine preferred = machines.get(0);
+        if (leader.equals(preferred) || !preferred.checkup.vitals().wantsLead()) {
+            probationSinceMs = nowMs;
+        } else if (nowMs - probationSinceMs >= RaftTuning.DEFAULT.probation().toMillis()) {
+            leader = preferred;
+        }
+    }
+
+    /** Its waits are those that a test sets, plus noise that is exponential with the given mean. */
+    final class Machine {
+        final Checkup checkup = new Checkup(0);
+        double syncMs;
+        double syncWhileLeadingMs;
+        double syncNoiseMs = 3;
+        double lateMs;
+        double lateWhileLeadingMs;
+        double lateNoiseMs = 3;
+        double cores = 1;
+        boolean hung;
+        boolean full;
+
+        private final String name;
+        private final Delays delays = new Delays();
+        private Vitals told = checkup.vitals();
+        private long syncingIndex;
+        private long syncedIndex;
+        private long syncEndsAtMs;
+        private long sleepMs;
+        private long wakesAtMs;
+
+        private Machine(String name) {
+            this.name = name;
+        }
+
+        List<String> ailments() {
+            return checkup.vitals().ailments();
+        }
+
+        private void tick() {
+            if (nowMs >= syncEndsAtMs && !hung) {
+                syncedIndex = syncingIndex;
+                if (lastIndex > syncedIndex) {
+                    syncingIndex = lastIndex;
+                    syncEndsAtMs = nowMs + waitMs(syncMs, syncWhileLeadingMs, syncNoiseMs);
+                }
+            }
+            if (nowMs >= wakesAtMs) {
+                delays.sample(sleepMs, lastIndex, syncedIndex);
+                sleepMs = Delays.STEP_MS + waitMs(lateMs, lateWhileLeadingMs, lateNoiseMs);
+                wakesAtMs = nowMs + sleepMs;
+            }
+        }
+
+        private long waitMs(double alwaysMs, double whileLeadingMs, double noiseMs) {
+            return Math.round(alwaysMs + (equals(leader) ? whileLeadingMs : 0) + noiseMs * random.nextExponential());
+        }
+
+        private void look() {
+            checkup.review(
+                    new Checkup.Reading((double) delays.syncMs(), delays.takeLateMs(), cores, full),
+                    others().values(),
+                    nowMs);
+            if (nowMs % POLL_MS == 0) {
+                told = checkup.vitals();
+            }
+        }
+
+        private Map<String, Vitals> others() {
+            Map<String, Vitals> others = new LinkedHashMap<>();
+            machines.forEach(other -> others.put(other.name, other.told));
+            others.remove(name);
+            return others;
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package dev.tollgate.server.routing;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
+import dev.tollgate.formats.Packer;
+import dev.tollgate.formats.Packings;
+import dev.tollgate.formats.RecordLayout;
+import dev.tollgate.formats.Unpacker;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.QueryRecord;
+import java.nio.charset.StandardCharsets;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The packed form of the packets that every query causes. Smile spells out five nested objects with their names for each,
+ * which costs more than planning the query. Here a packet is its kind, its content, the rest of its envelope, and its header.
+ */
+final class PackedPackets {
+    private static final RecordLayout<Packet.Header> HEADER = RecordLayout.of(Packet.Header.class);
+    private static final RecordLayout<Envelope.Ask> ASK =
+            RecordLayout.without(Envelope.Ask.class, "cell", "call", "request", "events");
+    private static final RecordLayout<Envelope.Reply> REPLY =
+            RecordLayout.without(Envelope.Reply.class, "cell", "call", "answer");
+    private static final RecordLayout<Request.Submit> SUBMIT = RecordLayout.without(Request.Submit.class, "query");
+    private static final RecordLayout<Answer.Recorded> RECORDED = RecordLayout.without(Answer.Recorded.class, "record");
+    private static final RecordLayout<QueryRecord> RECORD = RecordLayout.without(QueryRecord.class, "decision");
+    private static final RecordLayout<Decision.Admission> ADMISSION =
+            RecordLayout.without(Decision.Admission.class, "id", "placement");
+    private static final RecordLayout<Decision.Rejection> REJECTION = RecordLayout.of(Decision.Rejection.class);
+
+    /** A kind is sent as its place here, so a new one goes at the end. */
+    private static final Kind<?>[] KINDS = {
+        new Kind<>(Answer.Recorded.class, PackedPackets::writeRecorded, PackedPackets::readRecorded),
+        new Kind<>(
+                Request.Submit.class, PackedPackets::writeSubmit, in -> SUBMIT.read(in, Packings.queryOf(in.blob()))),
+        Kind.of(Request.Complete.class),
+        Kind.of(Request.Renew.class),
+        Kind.of(Message.Echo.class),
+        Kind.of(Message.Crossing.class),
+        Kind.of(Message.Probe.class),
+        Kind.of(Message.Gossip.class),
+    };
+
+    private record Kind<T extends Record>(Class<T> type, BiConsumer<Packer, T> writer, Function<Unpacker, T> reader) {
+        static <T extends Record> Kind<T> of(Class<T> type) {
+            RecordLayout<T> layout = RecordLayout.of(type);
+            return new Kind<>(type, layout::write, layout::read);
+        }
+
+        void write(Packer out, Object content) {
+            writer.accept(out, type.cast(content));
+        }
+    }
+
+    private PackedPackets() {}
+
+    /** Null for a packet of another kind. */
+    static byte @Nullable [] pack(Packet.Header header, Envelope envelope) {
+        Object content = contentOf(envelope);
+        for (int kind = 0; kind < KINDS.length; kind++) {
+            if (KINDS[kind].type.isInstance(content)) {
+                Packer out = new Packer();
+                out.count(kind);
+                KINDS[kind].write(out, content);
+                writeRest(out, envelope);
+                HEADER.write(out, header);
+                return out.toBytes();
+            }
+        }
+        return null;
+    }
+
+    static Packet unpack(byte[] bytes) {
+        Unpacker in = new Unpacker(bytes, 0);
+        Envelope envelope = readRest(in, KINDS[(int) in.count()].reader.apply(in));
+        return new Packet(HEADER.read(in), envelope, true);
+    }
+
+    private static Object contentOf(Envelope envelope) {
+        if (envelope instanceof Envelope.Ask ask && ask.events() == null) {
+            return ask.request();
+        } else if (envelope instanceof Envelope.Reply reply) {
+            return reply.answer();
+        }
+        return envelope instanceof Envelope.Tell tell ? tell.message() : envelope;
+    }
+
+    private static void writeRest(Packer out, Envelope envelope) {
+        if (envelope instanceof Envelope.Ask ask) {
+            out.count(ask.cell());
+            out.count(ask.call());
+            ASK.write(out, ask);
+        } else if (envelope instanceof Envelope.Reply reply) {
+            out.count(reply.cell());
+            out.count(reply.call());
+            REPLY.write(out, reply);
+        }
+    }
+
+    private static Envelope readRest(Unpacker in, Object content) {
+        if (content instanceof Message message) {
+            return new Envelope.Tell(message);
+        }
+        int cell = (int) in.count();
+        long call = in.count();
+        return content instanceof Request
+                ? ASK.read(in, cell, call, content, null)
+                : REPLY.read(in, cell, call, content);
+    }
+
+    private static void writeSubmit(Packer out, Request.Submit submit) {
+        out.blob(Packings.bytesOf(submit.query()));
+        SUBMIT.write(out, submit);
+    }
+
+    private static void writeRecorded(Packer out, Answer.Recorded answer) {
+        Decision decision = answer.record().decision();
+        if (decision instanceof Decision.Admission admission) {
+            out.count(1);
+            out.blob(admission.id().getBytes(StandardCharsets.UTF_8));
+            out.blob(Packings.bytesOf(admission.placement()));
+            ADMISSION.write(out, admission);
+        } else {
+            out.count(0);
+            REJECTION.write(out, (Decision.Rejection) decision);
+        }
+        RECORD.write(out, answer.record());
+        RECORDED.write(out, answer);
+    }
+
+    private static Answer.Recorded readRecorded(Unpacker in) {
+        Decision decision = in.count() == 1
+                ? ADMISSION.read(in, new String(in.blob(), StandardCharsets.UTF_8), Packings.placementOf(in.blob()))
+                : REJECTION.read(in);
+        return RECORDED.read(in, RECORD.read(in, decision));
+    }
+}

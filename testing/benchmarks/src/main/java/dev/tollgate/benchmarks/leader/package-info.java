@@ -1,0 +1,5 @@
+/** The leader alone. */
+@NullMarked
+package dev.tollgate.benchmarks.leader;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,69 @@
+package dev.tollgate.simulation.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.replay.world.Tampering;
+import dev.tollgate.simulation.invariants.FloorsAreKept;
+import dev.tollgate.spare.sites.SpareMessage.Claim;
+import dev.tollgate.spare.sites.SpareMessage.Claims;
+import dev.tollgate.spare.sites.SpareMessage.Rigid;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+class PreemptionSimulationTest {
+    private static final int SEEDS = Integer.getInteger("preemption.seeds", 30);
+
+    @Test
+    void everyPromiseHoldsBesidePreemptibleWork() {
+        long checked = LongStream.range(0, SEEDS)
+                .filter(PreemptionSimulationTest::stopsTheLeastWork)
+                .count();
+
+        assertThat(checked).isGreaterThan(SEEDS / 2);
+    }
+
+    @Test
+    void aSiteThatStopsTheMostValuableFirstIsCaught() {
+        assertCaught(LeastWorkIsStopped.class, rigid -> new Rigid(1 / (1 + rigid.value()), rigid.running()));
+    }
+
+    @Test
+    void aSiteThatSlowsRigidWorkIsCaught() {
+        assertCaught(FloorsAreKept.class, rigid -> null);
+    }
+
+    private static boolean stopsTheLeastWork(long seed) {
+        try {
+            return Simulation.preempting(seed).run(null).counts().containsKey(LeastWorkIsStopped.CHECKED);
+        } catch (RuntimeException | AssertionError fault) {
+            throw new AssertionError("seed " + seed + ": " + fault, fault);
+        }
+    }
+
+    private static void assertCaught(Class<?> checker, Function<Rigid, @Nullable Rigid> change) {
+        Tampering bug = new SpareTampering() {
+            @Override
+            public Claims claimed(Claims all) {
+                List<Claim> changed = all.claims().stream()
+                        .map(one -> one.rigid() == null
+                                ? one
+                                : new Claim(
+                                        one.id(),
+                                        one.tenant(),
+                                        one.rank(),
+                                        one.floor(),
+                                        one.needs(),
+                                        one.usable(),
+                                        change.apply(one.rigid())))
+                        .toList();
+                return new Claims(all.sentAt(), changed, all.watched(), all.ended());
+            }
+        };
+        assertThat(LongStream.range(0, 100)
+                        .anyMatch(seed -> PlantedBugsTest.catches(Simulation.preempting(seed), checker, bug)))
+                .isTrue();
+    }
+}

@@ -1,0 +1,143 @@
+package dev.tollgate.testbed.faults;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.deploy.ClusterFile.Node;
+import dev.tollgate.model.Cell;
+import dev.tollgate.model.Topology;
+import dev.tollgate.testbed.faults.Saboteur.Fault;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Scripts that take one cell to its highest rate, and past it. Its replicas get few cores, so that one machine can. */
+final class Overloads {
+    private static final long SECOND_US = 1_000_000;
+    private static final double TARGET_S = 5;
+    private static final int WARM_UP_S = 25;
+    private static final int PEAK_S = 12;
+    private static final int CALM_S = 6;
+    private static final int WATCHED_S = 12;
+    private static final List<String> SITES = NineSites.sitesOf("eu");
+
+    private Overloads() {}
+
+    /** One region, with a replica at each of its three sites. */
+    static Conditions onOneCell(Conditions asked) {
+        Topology nine = NineSites.with().apply(asked).topology();
+        return asked.withPlainValues()
+                .withRateTimes(0.25)
+                .withTopology(new Topology(
+                        nine.sites().stream()
+                                .filter(site -> SITES.contains(site.name()))
+                                .toList(),
+                        nine.links().stream()
+                                .filter(link -> SITES.containsAll(List.of(link.a(), link.b())))
+                                .toList()));
+    }
+
+    static void tenTimesThePeak(Stage stage) throws IOException, InterruptedException {
+        // With the optimizing compiler, the peak goes on rising for minutes, to more than a tenth of what the clients
+        // can send.
+        for (Node replica : stage.replicas(stage.estate.cells().get(0))) {
+            stage.cluster.setEnvironment(replica.name(), Map.of("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1"));
+        }
+        stage.endure(stage.saboteur.kill(stage.replicas(stage.estate.cells().get(0))), 0);
+        try (Surge surge = new Surge(stage, SITES)) {
+            surge.findPeak(CALM_S);
+            confine(stage, 1);
+            double peak = peakOf(stage, surge);
+            long beganUs = surge.offer(peak / 2, CALM_S);
+            long endedUs = surge.offer(10 * peak, 20);
+            long lastUs = surge.offer(peak / 2, WATCHED_S);
+            Sample all = surge.end();
+            stage.verdict.note("it decided %,.0f a second in the overload, and %,.0f after it"
+                    .formatted(
+                            Surge.rateOf(all, beganUs, endedUs), Surge.rateOf(all, endedUs + 5 * SECOND_US, lastUs)));
+            judge(stage, "the overload", all, beganUs, endedUs);
+        }
+    }
+
+    static void lossNearThePeak(Stage stage, boolean wholeSite) throws IOException, InterruptedException {
+        Cell cell = stage.estate.cells().get(0);
+        Node leader = stage.leader(cell);
+        List<String> others =
+                SITES.stream().filter(site -> !site.equals(leader.site())).toList();
+        try (Surge surge = new Surge(stage, others)) {
+            // On one core, the compiler would not be done before the peak is measured.
+            surge.findPeak(WARM_UP_S);
+            confine(stage, SITES.size());
+            double rate = 0.7 * peakOf(stage, surge);
+            long lostUs = surge.offer(rate, CALM_S);
+            Fault loss = wholeSite ? stage.saboteur.crash(leader.site()) : stage.saboteur.kill(List.of(leader));
+            surge.offer(rate, WATCHED_S);
+            judge(stage, wholeSite ? "the site's loss" : "the leader's loss", surge.end(), lostUs, lostUs);
+            stage.endure(loss, 0);
+        }
+    }
+
+    private static double peakOf(Stage stage, Surge surge) throws IOException, InterruptedException {
+        double peak = surge.findPeak(PEAK_S);
+        stage.verdict.require(peak > 0, "the peak is %,.0f decisions a second".formatted(peak));
+        return peak;
+    }
+
+    private static void judge(Stage stage, String what, Sample all, long beganUs, long endedUs) {
+        Sample before = all.sentIn(beganUs - (CALM_S - 1) * SECOND_US, beganUs - SECOND_US);
+        // A cell that was already behind would make any later wait look normal.
+        stage.verdict.target(before.waitMs(99) < 500, "before " + what + ": " + before.figures());
+        long lastUs = endedUs + WATCHED_S * SECOND_US;
+        double seconds = Surge.secondsToNormal(all, before.waitMs(99), endedUs, lastUs);
+        stage.verdict.target(
+                seconds <= TARGET_S,
+                Double.isFinite(seconds)
+                        ? "new queries' waits are normal %.2f s after %s".formatted(seconds, what)
+                        : "new queries' waits are not normal within %d s of %s".formatted(WATCHED_S, what));
+        stage.verdict.note("from 5 s after it: "
+                + all.sentIn(endedUs + 5 * SECOND_US, lastUs).figures());
+        stage.verdict.note(
+                "until then: " + all.sentIn(beganUs, endedUs + 5 * SECOND_US).figures());
+    }
+
+    /** Shares that many cores out among the replicas. The other nodes get the rest, if any is left. */
+    private static void confine(Stage stage, int cores) throws IOException, InterruptedException {
+        List<Integer> allowed = allowedCores();
+        List<Integer> rest = allowed.size() > cores ? allowed.subList(cores, allowed.size()) : allowed;
+        int replicas = 0;
+        for (Node node : stage.cluster.nodes().nodes()) {
+            pin(
+                    node.pid(),
+                    node.role().equals("replica")
+                            ? List.of(allowed.get(replicas++ % Math.min(cores, allowed.size())))
+                            : rest);
+        }
+    }
+
+    /** It fails for a thread that ends meanwhile, which does no harm. */
+    private static void pin(long pid, List<Integer> cores) throws IOException, InterruptedException {
+        String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
+        new ProcessBuilder("taskset", "-apc", list, Long.toString(pid))
+                .redirectOutput(Redirect.DISCARD)
+                .redirectError(Redirect.DISCARD)
+                .start()
+                .waitFor();
+    }
+
+    private static List<Integer> allowedCores() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/status")).stream()
+                .filter(line -> line.startsWith("Cpus_allowed_list"))
+                .flatMap(line ->
+                        Pattern.compile("(\\d+)(?:-(\\d+))?").matcher(line).results())
+                .flatMapToInt(range -> IntStream.rangeClosed(
+                        Integer.parseInt(range.group(1)),
+                        Integer.parseInt(requireNonNullElse(range.group(2), range.group(1)))))
+                .boxed()
+                .toList();
+    }
+}

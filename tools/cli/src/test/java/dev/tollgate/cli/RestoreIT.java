@@ -1,0 +1,172 @@
+package dev.tollgate.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import dev.tollgate.client.BlockingClient;
+import dev.tollgate.client.ClientOptions;
+import dev.tollgate.client.TollgateClient;
+import dev.tollgate.client.TollgateException;
+import dev.tollgate.deploy.ClusterFile.Node;
+import dev.tollgate.deploy.Folders;
+import dev.tollgate.deploy.layout.ArchiveChoice;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Query;
+import dev.tollgate.objects.ObjectStore;
+import dev.tollgate.replica.store.CellArchive;
+import dev.tollgate.testbed.cluster.Lifetime;
+import dev.tollgate.testbed.cluster.LocalCluster;
+import dev.tollgate.testbed.cluster.Options;
+import dev.tollgate.testbed.cluster.Poll;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The only cell of a cluster is lost and restored, and then its new generation too, with every other node. */
+@Timeout(900)
+class RestoreIT {
+    private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final HttpClient HTTP =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @TempDir
+    Path folder;
+
+    @Test
+    void archivedIdsKeepTheirDecisionsThroughTwoRestores() throws Exception {
+        try (LocalCluster cluster = LocalCluster.prepare(
+                folder.resolve("cluster"), Options.of(Launch.THREE_SITES).withWan(false), Lifetime.ATTACHED)) {
+            cluster.useArchive(new ArchiveChoice(archiveUrl(), null));
+            cluster.start(line -> {});
+            try (TollgateClient connected = connect(cluster.nodes().node("a-agent-1"))) {
+                BlockingClient client = connected.blocking();
+                Decision admitted =
+                        client.submit(mostOfA("held@a").withMaxWaitS(120)).decision();
+                Decision cancelled = client.cancel("cancelled@a").decision();
+                assertThat(admitted).isInstanceOf(Decision.Admission.class);
+                awaitUpload(cluster, "all", client);
+                assertThat(restore("all", "--accept-data-loss").expect(2)).contains("still answer");
+
+                String[] oldReplicas = replicasOf("all", cluster);
+                cluster.kill(oldReplicas);
+                assertThat(restore("all").expect(0)).contains("Nothing was changed");
+                assertThat(restore("all", "--accept-data-loss").expect(0)).contains("all-2 is up");
+
+                assertThat(client.submit(mostOfA("held@a").withMaxWaitS(120)).decision())
+                        .isEqualTo(admitted);
+                assertThat(client.submit(mostOfA("cancelled@a")).decision()).isEqualTo(cancelled);
+                assertThat(statusOf(() -> client.submit(mostOfA("unknown@a")))).isEqualTo(410);
+                Query next = mostOfA(client.newId("next", "a")).withMaxWaitS(120);
+                assertThat(next.id()).endsWith("@a:1");
+                assertThat(client.submit(next).mayRun()).isTrue();
+                assertThat(client.get("held@a").record().lease().state()).isEqualTo(Lease.State.EXPIRED);
+                client.complete(next.id(), null);
+
+                // They ignore the gossip of a cell that they have never heard of, so only the archive can tell them.
+                cluster.restart(oldReplicas);
+                Poll.await(PATIENCE, () -> archived(cluster, "all").stream().anyMatch(Event.Fence.class::isInstance));
+                for (String name : oldReplicas) {
+                    Node old = cluster.nodes().node(name);
+                    Poll.await(PATIENCE, () -> whyUnhealthy(old).contains("restored as another"));
+                }
+
+                awaitUpload(cluster, "all-2", client);
+                cluster.killAll();
+                Folders.delete(cluster.dir().resolve("data"));
+                assertThat(restore("all", "--as=other", "--patience=0").expect(2))
+                        .contains("all-2 has run since");
+                assertThat(restore("all-2", "--accept-data-loss", "--patience=0")
+                                .expect(0))
+                        .contains("all-3 is up");
+
+                assertThat(client.submit(mostOfA("cancelled@a")).decision()).isEqualTo(cancelled);
+                assertThat(client.submit(next).lease().state()).isEqualTo(Lease.State.COMPLETED);
+                assertThat(statusOf(() -> client.get("unknown@a:1"))).isEqualTo(410);
+                assertThat(restore("all-2", "--accept-data-loss").expect(0)).contains("all-3 is up");
+                assertThat(Launch.onCluster(folder, "usage", "--by=tenant", "--patience=180")
+                                .expect(0))
+                        .contains("finance");
+            }
+        }
+    }
+
+    private Launch restore(String... arguments) throws IOException {
+        Stream<String> patience = Stream.of(arguments).anyMatch(one -> one.startsWith("--patience"))
+                ? Stream.empty()
+                : Stream.of("--patience=180");
+        return Launch.onCluster(
+                folder,
+                Stream.of(Stream.of("cell", "restore", "--leases-end-in=2"), patience, Stream.of(arguments))
+                        .flatMap(words -> words)
+                        .toArray());
+    }
+
+    private void awaitUpload(LocalCluster cluster, String cell, BlockingClient client)
+            throws IOException, InterruptedException {
+        int events = client.events(cell, 0).size();
+        Poll.await(PATIENCE, () -> archived(cluster, cell).size() >= events);
+    }
+
+    private List<Event> archived(LocalCluster cluster, String cell) {
+        List<Event> events = new ArrayList<>();
+        try (ObjectStore store = ObjectStore.open(archiveUrl(), null)) {
+            for (CellArchive archive : CellArchive.find(store, cluster.charter().clusterId(), cell)) {
+                while (events.addAll(archive.events(events.size(), 1000))) {}
+            }
+            return events;
+        } catch (IOException mergedMeanwhile) {
+            return List.of();
+        }
+    }
+
+    private String archiveUrl() {
+        return "file://" + folder.resolve("archive");
+    }
+
+    private static String[] replicasOf(String cell, LocalCluster cluster) throws IOException {
+        return cluster.nodes().nodes().stream()
+                .filter(node -> node.role().equals("replica") && node.cell().equals(cell))
+                .map(Node::name)
+                .toArray(String[]::new);
+    }
+
+    private static String whyUnhealthy(Node node) {
+        HttpRequest health = HttpRequest.newBuilder(URI.create(node.url() + "/health"))
+                .timeout(PATIENCE)
+                .build();
+        return HTTP.sendAsync(health, HttpResponse.BodyHandlers.ofString())
+                .handle((reply, fault) -> reply != null && reply.statusCode() == 503 ? reply.body() : "")
+                .join();
+    }
+
+    private static TollgateClient connect(Node node) {
+        return TollgateClient.connect(ClientOptions.of(node.url()).withPatience(PATIENCE));
+    }
+
+    private static Query mostOfA(String id) {
+        Input input = new Input("", List.of("a"), 0, 90, 0, false, null, List.of("a"));
+        return Query.builder(id, 600, List.of(input))
+                .tenant("finance")
+                .value(1e9)
+                .leaseS(600)
+                .build();
+    }
+
+    private static int statusOf(ThrowingCallable call) {
+        return ((TollgateException) catchThrowable(call)).status();
+    }
+}
