@@ -59,21 +59,8 @@ final class Inquiries implements AutoCloseable {
 
     /** While this replica leads, it has the leader look for problems. */
     void start() {
-<<<<<<< HEAD
-        Future<?> unused = timer.scheduleWithFixedDelay(
-                Errors.logged(() -> leader.request(new Request.LogProblems(consensus.replicas()), answer -> {})),
-                LOOK_EVERY_MS,
-                LOOK_EVERY_MS,
-                TimeUnit.MILLISECONDS);
-||||||| constructed merge base
-        Future<?> unused = timer.scheduleWithFixedDelay(
-                () -> leader.request(new Request.LogProblems(consensus.replicas()), answer -> {}),
-                LOOK_EVERY_MS,
-                LOOK_EVERY_MS,
-                TimeUnit.MILLISECONDS);
-=======
         Future<?> unused =
-                timer.scheduleWithFixedDelay(this::look, LOOK_EVERY_MS, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
+                timer.scheduleWithFixedDelay(Errors.logged(this::look), LOOK_EVERY_MS, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
     private void look() {
@@ -85,7 +72,6 @@ final class Inquiries implements AutoCloseable {
     /** Whether too few of the cell's replicas had room at the last look. */
     boolean isOutOfDisk() {
         return outOfDisk;
->>>>>>> 55539368
     }
 
     /** Any other request goes straight to the leader. */

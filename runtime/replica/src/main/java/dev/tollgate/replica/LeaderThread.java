@@ -220,14 +220,7 @@ final class LeaderThread implements AutoCloseable {
 
     /** Each input is dated after it is taken, so that nothing seems to have arrived earlier than it did. */
     private long serve(Leader serving) {
-<<<<<<< HEAD
         Consumer<Inbox.Call> ask = call -> ask(serving, call);
-||||||| constructed merge base
-        Consumer<Inbox.Call> ask = call -> serving.request(call.request(), call.reply(), nowMicros());
-=======
-        Consumer<Inbox.Call> ask =
-                call -> serving.request(call.request(), replies.collecting(call.reply()), nowMicros());
->>>>>>> 55539368
         inbox.messages.take(OTHERS_PER_TURN, message -> serving.receive(message, nowMicros()));
         inbox.others.take(OTHERS_PER_TURN, ask);
         inbox.takeQueries(QUERIES_PER_TURN, ask);
@@ -241,7 +234,7 @@ final class LeaderThread implements AutoCloseable {
     /** A request whose handler throws has left the inbox, and the leader may or may not hold its reply. */
     private void ask(Leader serving, Inbox.Call call) {
         AtomicBoolean answered = new AtomicBoolean();
-        Consumer<Answer> caller = call.reply();
+        Consumer<Answer> caller = replies.collecting(call.reply());
         Consumer<Answer> reply = answer -> {
             if (!answered.getAndSet(true)) {
                 caller.accept(answer);
@@ -264,8 +257,11 @@ final class LeaderThread implements AutoCloseable {
         reopenAtMicros = nowMicros() + REOPEN_PAUSE_MICROS;
         if (former != null) {
             LOG.info("Epoch {} has ended.", lastEpoch);
-            former.resign();
-            replies.flush();
+            try {
+                former.resign();
+            } finally {
+                replies.flush();
+            }
         }
     }
 

@@ -28,12 +28,8 @@ import dev.tollgate.replica.archive.Archiver;
 import dev.tollgate.replica.archive.EarlierGenerations;
 import dev.tollgate.replica.archive.WholeHistory;
 import dev.tollgate.replica.raft.Consensus;
-<<<<<<< HEAD
-import dev.tollgate.replica.raft.Epochs;
-||||||| constructed merge base
-=======
 import dev.tollgate.replica.raft.Duty;
->>>>>>> 55539368
+import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.raft.Members;
 import dev.tollgate.replica.raft.RaftTuning;
@@ -266,16 +262,11 @@ public final class Replica implements AutoCloseable {
         }
     }
 
-<<<<<<< HEAD
     /** It is run, and must not block, when events that were read here turn out not to be the cell's. */
     public void onHistoryReplaced(Runnable action) {
         onHistoryReplaced = action;
     }
 
-    /** What this replica has applied about an ID. It may read the disk. */
-||||||| constructed merge base
-    /** What this replica has applied about an ID. It may read the disk. */
-=======
     public EarlierGenerations earlierGenerations() {
         return earlierGenerations;
     }
@@ -289,13 +280,13 @@ public final class Replica implements AutoCloseable {
     }
 
     /** What this replica has applied about an ID. It may read the disk, or the archive. */
->>>>>>> 55539368
     public @Nullable Decided find(String id) {
         return history.find(id);
     }
 
+    /** It sees only those that {@link #events} has given, or could. It may read the disk, or the archive. */
     public Event.@Nullable Admit admission(String id) {
-        return consensus.history().admission(id);
+        return history.admission(id);
     }
 
     public HeapShare heapShare() {
@@ -455,7 +446,6 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
-<<<<<<< HEAD
         public long salt() {
             return ThreadLocalRandom.current().nextLong();
         }
@@ -466,14 +456,11 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
-||||||| constructed merge base
-=======
         public boolean isOutOfDisk() {
             return inquiries.isOutOfDisk();
         }
 
         @Override
->>>>>>> 55539368
         public long stopwatch() {
             return System.nanoTime() / 1000;
         }

@@ -18,6 +18,7 @@ public final class ArchiveHealth {
     private static final Logger LOG = LoggerFactory.getLogger(ArchiveHealth.class);
     private static final long PROMISED_LAG_MS = 10_000;
     private static final long NOT_LEADING = Long.MAX_VALUE;
+    private static final String NOT_AGREED = "its replicas have yet to compare their events, as after an upgrade";
 
     private final String cell;
     private final LongSupplier millis;
@@ -82,12 +83,16 @@ public final class ArchiveHealth {
         obstacle = segmentsStuck ? obstacle : null;
     }
 
+    synchronized void awaitsAgreement() {
+        obstacle = requireNonNullElse(obstacle, NOT_AGREED);
+    }
+
     synchronized void setSegmentsStuck(boolean stuck) {
         segmentsStuck = stuck;
     }
 
     synchronized void uploadFailed(Exception fault) {
-        if (obstacle == null) {
+        if (obstacle == null || obstacle.equals(NOT_AGREED)) {
             obstacle = String.valueOf(fault.getMessage());
             LOG.warn("The archive cannot be used, and is tried again: {}", fault.toString());
         }

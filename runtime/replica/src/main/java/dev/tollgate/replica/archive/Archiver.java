@@ -1,5 +1,6 @@
 package dev.tollgate.replica.archive;
 
+import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.objects.ObjectStore;
@@ -190,13 +191,28 @@ public final class Archiver implements AutoCloseable {
             now.writer.listNewestAgain();
             dueMs = beganMs + LIST_AGAIN_MS;
         }
-        if (now.writer.uploadNewest()) {
+        boolean agreed = awaitAgreement(term, applied.lastSeq(), beganMs + NEWEST_EVERY_MS);
+        if (now.writer.uploadNewest() && agreed) {
             health.wasWholeAt(beganMs);
         }
         listAtMs = dueMs;
+        if (!agreed) {
+            health.awaitsAgreement();
+        }
         long nextMs = beganMs + NEWEST_EVERY_MS;
         while (now.writer.deleteOneCovered() && Monotonic.millis() < nextMs) {}
         return nextMs - Monotonic.millis();
+    }
+
+    /** False if most replicas are not known by then to have the same events up to that one. */
+    private boolean awaitAgreement(long term, long seq, long untilMs) {
+        while (standingIn(term).agreedSeq() < seq) {
+            if (Monotonic.millis() >= untilMs || threads.isShutdown()) {
+                return false;
+            }
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(LOOK_EVERY_MS));
+        }
+        return true;
     }
 
     /** Every replica asks once, so that a change of leader need not wait for the store. */
@@ -217,7 +233,7 @@ public final class Archiver implements AutoCloseable {
     }
 
     private boolean begin(long term, LogStanding log, LedgerView applied) throws IOException {
-        CellArchive archive = history.archive(log, Consensus.overridesBefore(term));
+        CellArchive archive = history.archive(log, Epochs.overridesBefore(term));
         ArchiveWriter writer = new ArchiveWriter(store, archive, consensus.history(), () -> standingIn(term), scratch);
         writer.furthestCommit().ifPresent(this::witness);
         if (consensus.leadingTerm() != term) {

@@ -2,6 +2,9 @@ package dev.tollgate.replica.archive;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import dev.tollgate.transport.Errors;
 import dev.tollgate.ledger.ArchiveException;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.model.ArchivedCell;
@@ -56,14 +59,26 @@ public final class EarlierGenerations implements Closeable {
 
     public @Nullable Decided find(ArchivedCell of, String id) {
         try {
-            RestoredHistory history = open(of);
-            if (history.unindexedEvents() > 0) {
-                awaitIndex(of, history);
-            }
-            return history.find(id);
+            return indexed(of).find(id);
         } catch (IOException fault) {
             throw unreadable(of, fault);
         }
+    }
+
+    public Event.@Nullable Admit admission(ArchivedCell of, String id) {
+        try {
+            return indexed(of).admission(id);
+        } catch (IOException fault) {
+            throw unreadable(of, fault);
+        }
+    }
+
+    private RestoredHistory indexed(ArchivedCell of) throws IOException {
+        RestoredHistory history = open(of);
+        if (history.unindexedEvents() > 0) {
+            awaitIndex(of, history);
+        }
+        return history;
     }
 
     /** Of the histories that have been asked for. Their IDs get 503 until it is zero. */
@@ -79,10 +94,7 @@ public final class EarlierGenerations implements Closeable {
                 of,
                 (same, last) -> last != null && !last.isDone()
                         ? last
-                        : indexer.submit(() -> {
-                            history.buildIndex();
-                            return history;
-                        }));
+                        : Errors.watched(CompletableFuture.runAsync(() -> buildIndex(history), indexer)));
         try {
             copying.get(INDEX_PATIENCE_MS, TimeUnit.MILLISECONDS);
         } catch (ExecutionException fault) {
@@ -91,6 +103,14 @@ public final class EarlierGenerations implements Closeable {
             Thread.currentThread().interrupt();
         } catch (TimeoutException unfinished) {
             // The look-up says how far it has come.
+        }
+    }
+
+    private static void buildIndex(RestoredHistory history) {
+        try {
+            history.buildIndex();
+        } catch (IOException fault) {
+            throw new CompletionException(fault);
         }
     }
 

@@ -92,13 +92,31 @@ public final class WholeHistory {
     public @Nullable Decided find(String id) {
         DiskHistory local = disk.get();
         Decided decided = local.find(id);
-        List<ArchivedId> alike = decided == null ? local.archivedLike(id) : List.of();
+        if (decided != null) {
+            return decided;
+        }
+        List<ArchivedId> alike = local.archivedLike(id);
+        Event event = archivedDecision(id, alike);
+        if (event instanceof Event.Admit admit) {
+            return new Decided(admit.query(), admit.decision(), endingOf(admit, alike));
+        }
+        return event instanceof Event.Reject reject ? new Decided(reject.query(), reject.decision(), null) : null;
+    }
+
+    /** As {@link #find}, but it sees only those that {@link #events} has given, or could. */
+    public Event.@Nullable Admit admission(String id) {
+        DiskHistory local = disk.get();
+        Event.Admit onDisk = local.admission(id);
+        return onDisk == null && archivedDecision(id, local.archivedLike(id)) instanceof Event.Admit admit
+                ? admit
+                : onDisk;
+    }
+
+    private @Nullable Event archivedDecision(String id, List<ArchivedId> alike) {
         for (ArchivedId place : alike) {
             Event event = first(place.firstSeq(), place.lastSeq(), one -> decides(one, id::equals));
-            if (event instanceof Event.Reject reject) {
-                return new Decided(reject.query(), reject.decision(), null);
-            } else if (event instanceof Event.Admit admit) {
-                return new Decided(admit.query(), admit.decision(), endingOf(admit, alike));
+            if (event != null) {
+                return event;
             }
         }
         alike.forEach(place -> requireAnotherId(id, place));
@@ -108,7 +126,7 @@ public final class WholeHistory {
             }
             knownAbsent.put(id, alike);
         }
-        return decided;
+        return null;
     }
 
     /**

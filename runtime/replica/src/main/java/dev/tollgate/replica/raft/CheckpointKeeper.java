@@ -181,18 +181,12 @@ final class CheckpointKeeper implements AutoCloseable {
     private void run() {
         try {
             while (!closed) {
-<<<<<<< HEAD
+                machine.trimHistory(damaged);
                 Long overruledAt = machine.overruledAt();
                 Thread.sleep(
                         isBehind()
                                 ? catchUp()
                                 : overruledAt != null ? rejoin(overruledAt) : damaged ? repair() : scrub());
-||||||| constructed merge base
-                Thread.sleep(isBehind() ? catchUp() : damaged ? repair() : scrub());
-=======
-                machine.setRepairing(damaged);
-                Thread.sleep(isBehind() ? catchUp() : damaged ? repair() : scrub());
->>>>>>> 55539368
             }
         } catch (InterruptedException | IOException | RuntimeException fault) {
             if (!closed) {

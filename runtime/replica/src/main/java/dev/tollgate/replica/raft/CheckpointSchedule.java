@@ -50,18 +50,10 @@ final class CheckpointSchedule {
         wanted = true;
     }
 
-<<<<<<< HEAD
     synchronized boolean isSaving() {
         return saving;
     }
 
-||||||| constructed merge base
-=======
-    synchronized boolean isIdle() {
-        return !saving;
-    }
-
->>>>>>> 55539368
     synchronized boolean owesOne() {
         return wanted || (saving && savingWanted);
     }

@@ -50,6 +50,11 @@ final class Checkup {
     private static final long LONGEST_BACKOFF_MS = Duration.ofHours(1).toMillis();
     private static final long FORGIVEN_MS = Duration.ofHours(6).toMillis();
 
+    /** Nothing is admitted during a handover, so each that fails doubles the wait for the next. */
+    private static final long FIRST_RETRY_MS = 6000;
+
+    private static final int MOST_DOUBLINGS = 6;
+
     private Vitals vitals = new Vitals(0, 0, 0, List.of(), false);
     private @Nullable String slowness;
     private long evidenceMs;
@@ -57,6 +62,8 @@ final class Checkup {
     private long slowAtMs;
     private long backoffMs;
     private boolean backingOff;
+    private int failedHandovers;
+    private long retryAtMs;
 
     Checkup(long nowMs) {
         reviewedAtMs = nowMs;
@@ -132,6 +139,9 @@ final class Checkup {
      * @param followers the voters that keep up with the log, the best placed first
      */
     Optional<String> successor(Map<String, Vitals> followers, Predicate<Set<String>> isMajority) {
+        if (failedHandovers > 0 && reviewedAtMs < retryAtMs) {
+            return Optional.empty();
+        }
         Map<String, Vitals> able = new LinkedHashMap<>(followers);
         if (slowness != null) {
             able.values().removeIf(other -> other.slow() || !isFarQuicker(other));
@@ -144,14 +154,23 @@ final class Checkup {
         } else {
             able.values().removeIf(other -> !vitals.full() || !other.wantsLead());
         }
+        // A follower may seem well and yet be unable to win, so each failure passes the turn to the next.
         return able.entrySet().stream()
-                .min(Map.Entry.comparingByValue(
+                .sorted(Map.Entry.comparingByValue(
                         Comparator.comparing(Vitals::full).thenComparing(Vitals::backingOff)))
-                .map(Map.Entry::getKey);
+                .map(Map.Entry::getKey)
+                .skip(failedHandovers % Math.max(1, able.size()))
+                .findFirst();
     }
 
-    /** A handover that is tried again counts once. */
+    /** Call it whenever this replica is found not to lead. */
+    void follows() {
+        failedHandovers = 0;
+    }
+
+    /** It counts as failed until {@link #follows}. One that is tried again adds nothing to the backoff. */
     void handedOver() {
+        retryAtMs = reviewedAtMs + (FIRST_RETRY_MS << Math.min(failedHandovers++, MOST_DOUBLINGS));
         if (slowness != null && !backingOff) {
             backingOff = true;
             backoffMs = Math.min(LONGEST_BACKOFF_MS, Math.max(FIRST_BACKOFF_MS, 2 * backoffMs));

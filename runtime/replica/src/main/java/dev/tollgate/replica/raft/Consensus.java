@@ -292,11 +292,6 @@ public final class Consensus implements AutoCloseable {
         return applied != null || origin == Terms.NO_STAMP ? applied : engine.machine.standingOf(origin);
     }
 
-    /** How many times the cell had accepted a loss of records by that term, or more. */
-    public static long overridesBefore(long term) {
-        return term / Witnesses.TERMS_PER_BLOCK;
-    }
-
     public DiskHistory history() {
         return engine.machine.history();
     }

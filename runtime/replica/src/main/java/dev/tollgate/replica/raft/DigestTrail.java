@@ -12,11 +12,18 @@ final class DigestTrail {
      * A ledger just after that entry. Its fields travel by their names.
      *
      * @param undigested how many events from before the upgrade the digest has yet to cover
+     * @param events how many its history holds. Zero from release 0.5.0.
      */
-    record Mark(Position position, long digest, long admitted, long undigested) {}
+    record Mark(Position position, long digest, long admitted, long undigested, long events) {
+        /** The last event that a ledger with the same digest is sure to share. */
+        long provenSeq() {
+            return undigested > 0 ? 0 : events;
+        }
+    }
 
     private final @Nullable Mark[] marks = new Mark[ENTRIES];
     private Mark latest;
+    private long agreedSeq;
 
     DigestTrail(Position position, Ledger ledger) {
         latest = keep(position, ledger);
@@ -36,8 +43,25 @@ final class DigestTrail {
         return mark != null && mark.position.equals(position) ? mark : null;
     }
 
+    /**
+     * The last event up to which this ledger's history is known to be the cell's. Only those may go into the archive, or be
+     * left to it: a ledger that has parted would otherwise replace right answers for good, or lose the only copy of its own.
+     */
+    synchronized long agreedSeq() {
+        return agreedSeq;
+    }
+
+    synchronized void agreeUpTo(long seq) {
+        agreedSeq = Math.max(agreedSeq, seq);
+    }
+
+    /** A digest does not tell where a difference begins. */
+    synchronized void doubt() {
+        agreedSeq = 0;
+    }
+
     private Mark keep(Position position, Ledger ledger) {
-        Mark mark = new Mark(position, ledger.digest(), ledger.tally().admitted(), ledger.undigestedEvents());
+        Mark mark = new Mark(position, ledger.digest(), ledger.tally().admitted(), ledger.undigestedEvents(), ledger.tally().events());
         marks[Math.floorMod(position.index(), ENTRIES)] = mark;
         return mark;
     }

@@ -42,13 +42,7 @@ final class Engine implements Closeable {
     private static final long SEAL_RENEWAL_MS = 1000;
 
     /** Each has a thread, since a hung disk holds up some. */
-<<<<<<< HEAD
-    private static final int CHORES = 8;
-||||||| constructed merge base
-    private static final int CHORES = 7;
-=======
-    private static final int CHORES = 9;
->>>>>>> 55539368
+    private static final int CHORES = 10;
 
     /** What stays the same from one opening to the next. */
     record Setting(

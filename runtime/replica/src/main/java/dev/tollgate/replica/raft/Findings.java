@@ -33,6 +33,7 @@ final class Findings {
     private record Difference(String name, Mark theirs, long moreAdmitted) {}
 
     final long term;
+    private final String self;
 
     /** None of these has anything to keep that the leader lacks. One that parts later in the term has not answered since. */
     private final Set<String> backers = new HashSet<>();
@@ -49,10 +50,14 @@ final class Findings {
     /** How many were undigested when a difference last appeared. That may be older than the term, and so be the leader's fault. */
     private long undigestedAtDifference = Long.MAX_VALUE;
 
+    /** By follower, the last event that it is known to share with the leader. */
+    private final Map<String, Long> sharedSeqs = new TreeMap<>();
+
     private boolean hasServed;
 
     Findings(long term, String self) {
         this.term = term;
+        this.self = self;
         backers.add(self);
     }
 
@@ -60,6 +65,7 @@ final class Findings {
     void compared(String name, Mark own, Mark theirs, boolean overruled) {
         olderReleases.remove(name);
         boolean same = own.digest() == theirs.digest();
+        sharedSeqs.put(name, same ? own.provenSeq() : 0);
         if (same) {
             differences.remove(name);
         } else {
@@ -118,6 +124,15 @@ final class Findings {
                 .filter(name -> serves && (prevails || backers.contains(name)))
                 .toList();
         return new Verdict(term, serves, overruled, null, !serves && (doubted || !rivals.isEmpty()));
+    }
+
+    /** The last event that most voters share with the leader, whose latest mark is {@code own}. */
+    long agreedSeq(Collection<String> voters, Mark own) {
+        long[] seqs = voters.stream()
+                .mapToLong(voter -> voter.equals(self) ? own.provenSeq() : sharedSeqs.getOrDefault(voter, 0L))
+                .sorted()
+                .toArray();
+        return seqs[(seqs.length - 1) / 2];
     }
 
     private static <T> long count(Collection<T> all, Predicate<T> test) {

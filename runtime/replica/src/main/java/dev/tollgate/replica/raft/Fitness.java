@@ -17,17 +17,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
-<<<<<<< HEAD
- * Takes the lead from a replica that cannot commit, is far slower than the others, or has damaged files. Its heartbeats
- * would otherwise keep the others from electing a sound one. It touches no file, so a hung disk does not hold it up.
-||||||| constructed merge base
- * Takes the lead from a replica that cannot commit, or whose files are damaged. Its heartbeats would otherwise keep the
- * others from electing a sound one. It touches no file, so a hung disk does not hold it up.
-=======
  * Takes the lead from a replica that cannot commit, whose files are damaged, or that fails its {@link Checkup}. Its
- * heartbeats would otherwise keep the others from electing a sound one. It touches no stored file, so a hung disk does not
- * hold it up.
->>>>>>> 55539368
+ * heartbeats would otherwise keep the others from electing a sound one. Replicas of release 0.5.0 tell no {@link Vitals}, so
+ * beside one of those, slowness goes by {@link Pace} too. It touches no stored file, so a hung disk does not hold it up.
  */
 final class Fitness {
     private static final Logger LOG = LoggerFactory.getLogger(Fitness.class);
@@ -68,12 +60,9 @@ final class Fitness {
     private final StatusPoller poller;
     private final Standstill disk = new Standstill();
     private final Standstill ledger = new Standstill();
-<<<<<<< HEAD
     private final Pace pace = new Pace();
     private long nextLookMs = Monotonic.millis();
     private long loggedByLastLook;
-||||||| constructed merge base
-=======
     private final Sensors sensors;
     private final Runnable writeEntry;
     private final Checkup checkup = new Checkup(Monotonic.millis());
@@ -81,7 +70,6 @@ final class Fitness {
     private volatile Vitals vitals = checkup.vitals();
     private Vitals told = vitals;
     private long toldAtMs = Monotonic.millis();
->>>>>>> 55539368
     private volatile @Nullable String stall;
     private volatile boolean damaged;
     private volatile long distrustedUntilNanos = System.nanoTime();
@@ -109,7 +97,7 @@ final class Fitness {
     }
 
     boolean isResting() {
-        return pace.isResting();
+        return pace.isResting() || !vitals.wantsLead();
     }
 
     void leaderKeepsFailing() {
@@ -120,7 +108,7 @@ final class Fitness {
         return vitals;
     }
 
-    /** Release 0.3.0 tells none. */
+    /** Release 0.5.0 tells none. */
     void heard(String other, @Nullable Vitals theirs) {
         if (theirs == null) {
             heard.remove(other);
@@ -150,34 +138,23 @@ final class Fitness {
         stall = diskHangs
                 ? "its disk has synced nothing for " + DISK_LOOKS * LOOK_MS / 1000 + " s or more"
                 : ledgerHangs ? "it has applied nothing for " + LEDGER_LOOKS * LOOK_MS / 1000 + " s or more" : null;
-<<<<<<< HEAD
         long nowMs = Monotonic.millis();
         pace.look(nowMs - nextLookMs, log.syncedIndex() < loggedByLastLook, log.leads(), nowMs);
         loggedByLastLook = log.last().index();
-        if (log.leads() && System.nanoTime() - transferredNanos > ANSWER_NANOS) {
+        review(members);
+        if (!log.leads()) {
+            checkup.follows();
+        } else if (System.nanoTime() - transferredNanos > ANSWER_NANOS) {
             if (!isFit()) {
                 makeWay(members);
-            } else if (pace.leadsSlowly()) {
+            } else if (!handOver(members) && pace.leadsSlowly() && anyTellsNoVitals(members)) {
                 handToBrisker(members);
             }
-||||||| constructed merge base
-        if (!isFit() && log.leads() && System.nanoTime() - transferredNanos > ANSWER_NANOS) {
-            makeWay(members);
-=======
-        review(members);
-        if (log.leads() && System.nanoTime() - transferredNanos > ANSWER_NANOS) {
-            if (!isFit()) {
-                makeWay(members);
-            } else if (!vitals.ailments().isEmpty()) {
-                handOver(members);
-            }
->>>>>>> 55539368
         }
         nextLookMs = Monotonic.millis() + LOOK_MS;
         return LOOK_MS;
     }
 
-<<<<<<< HEAD
     /** Only if a majority could commit without this replica. Where all are slow, another leader would do no better. */
     private void handToBrisker(Members members) throws IOException {
         List<String> brisk = fitOthers(
@@ -191,8 +168,6 @@ final class Fitness {
         }
     }
 
-||||||| constructed merge base
-=======
     private void review(Members members) {
         long nowMs = Monotonic.millis();
         Checkup.Reading reading = sensors.read(nowMs);
@@ -218,15 +193,26 @@ final class Fitness {
         }
     }
 
-    private void handOver(Members members) throws IOException {
-        String successor = checkup.successor(vitalsOfEach(currentVoters(members)), log::isMajority)
-                .orElse(null);
+    /** False if this replica is well, or no other would do better now. */
+    private boolean handOver(Members members) throws IOException {
+        String successor = vitals.ailments().isEmpty()
+                ? null
+                : checkup.successor(vitalsOfEach(fitOthers(members, status -> true)), log::isMajority)
+                        .orElse(null);
         if (successor != null) {
             transferredNanos = System.nanoTime();
             checkup.handedOver();
-            log.transferLeadership(successor, TRANSFER_MS);
+            log.transferLeadership(successor, SLOW_TRANSFER_MS);
             LOG.warn("Handing the lead to {}, because of {}.", successor, vitals.ailments());
         }
+        return successor != null;
+    }
+
+    private boolean anyTellsNoVitals(Members members) {
+        return members.others().stream()
+                .map(poller::latest)
+                .map(poll -> poll == null ? null : poll.status())
+                .anyMatch(status -> status != null && status.details().vitals() == null);
     }
 
     private Map<String, Vitals> vitalsOfEach(List<String> others) {
@@ -235,20 +221,9 @@ final class Fitness {
         return known;
     }
 
->>>>>>> 55539368
     /** Only for replicas that would do better. Where every disk is slow, elections would take what time there is. */
     private void makeWay(Members members) throws IOException {
-<<<<<<< HEAD
         List<String> fit = fitOthers(members, status -> true);
-||||||| constructed merge base
-        members.others().forEach(poller::poll);
-        List<String> fit = members.others().stream()
-                .filter(other -> log.voters().contains(other) && isCurrent(other))
-                .toList();
-=======
-        members.others().forEach(poller::poll);
-        List<String> fit = currentVoters(members);
->>>>>>> 55539368
         String why = stall;
         if (why != null ? log.isMajority(Set.copyOf(fit)) : !fit.isEmpty()) {
             transferredNanos = System.nanoTime();
@@ -260,7 +235,7 @@ final class Fitness {
         }
     }
 
-<<<<<<< HEAD
+    /** The preferred one is first, since the lead would go on to it anyway. */
     private List<String> fitOthers(Members members, Predicate<PeerStatus> wanted) {
         members.others().forEach(poller::poll);
         return members.others().stream()
@@ -269,23 +244,7 @@ final class Fitness {
                     PeerStatus status = poller.statusSince(other, System.nanoTime() - ANSWER_NANOS);
                     return status != null && status.current() && wanted.test(status);
                 })
-                .toList();
-||||||| constructed merge base
-    private boolean isCurrent(String other) {
-        PeerStatus status = poller.statusSince(other, System.nanoTime() - ANSWER_NANOS);
-        return status != null && status.current();
-=======
-    /** The preferred one is first, since the lead would go on to it anyway. */
-    private List<String> currentVoters(Members members) {
-        return members.others().stream()
-                .filter(other -> log.voters().contains(other) && isCurrent(other))
                 .sorted(Comparator.comparing(other -> !other.equals(members.preferred())))
                 .toList();
-    }
-
-    private boolean isCurrent(String other) {
-        PeerStatus status = poller.statusSince(other, System.nanoTime() - ANSWER_NANOS);
-        return status != null && status.current();
->>>>>>> 55539368
     }
 }

@@ -54,12 +54,16 @@ final class Growth {
         }
     }
 
-    void step(Members members, Swaps swaps) throws IOException {
+    /**
+     * A newcomer may copy this leader's ledger, and would then back it against the other voters. So the voters change only
+     * while {@code hasCellsLedger}.
+     */
+    void step(Members members, Swaps swaps, boolean hasCellsLedger) throws IOException {
         if (hasDroppedFollower()) {
             LOG.warn("Giving up the lead, so that the next leader feeds every replica.");
             log.transferLeadership(null, STEP_DOWN_MS);
         } else if (change.isDone() && log.division().getInfo().isLeaderReady() && !log.votersAreChanging()) {
-            List<String> next = members.hasStandbys() ? swaps.next(members) : withOneMore(members);
+            List<String> next = members.hasStandbys() ? swaps.next(members, hasCellsLedger) : hasCellsLedger ? withOneMore(members) : null;
             if (next != null) {
                 changeTo(next);
             }

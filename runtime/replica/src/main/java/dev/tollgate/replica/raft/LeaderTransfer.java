@@ -78,19 +78,9 @@ final class LeaderTransfer {
     private boolean keepsUp(PeerStatus status) {
         boolean sameProcess = status.incarnation() == incarnation;
         incarnation = status.incarnation();
-<<<<<<< HEAD
         return sameProcess
                 && status.current()
                 && !status.details().resting()
                 && status.last().index() >= committedWhenAsked;
-||||||| constructed merge base
-        return sameProcess && status.current() && status.last().index() >= committedWhenAsked;
-=======
-        Vitals vitals = status.details().vitals();
-        return sameProcess
-                && status.current()
-                && (vitals == null || vitals.wantsLead())
-                && status.last().index() >= committedWhenAsked;
->>>>>>> 55539368
     }
 }

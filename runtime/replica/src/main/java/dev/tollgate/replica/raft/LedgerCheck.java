@@ -23,6 +23,9 @@ final class LedgerCheck {
 
     private static final long TRANSFER_MS = 3000;
 
+    /** The archive takes only events that have been compared, so this adds to its lag. */
+    private static final long COMPARE_FOR_ARCHIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
     /**
      * What a replica tells of its ledger. The fields travel by their names.
      *
@@ -46,6 +49,7 @@ final class LedgerCheck {
     private volatile boolean differsFromLeader;
     private boolean hasMatchedLeader;
     private long nextTransferNanos = System.nanoTime();
+    private long comparedNanos = nextTransferNanos;
 
     LedgerCheck(LocalLog log, LedgerMachine machine, StatusPoller poller, Consensus.Listener listener) {
         this.log = log;
@@ -97,7 +101,7 @@ final class LedgerCheck {
             servingLeader = null;
             differsFromLeader = false;
             if (log.division().getInfo().isLeaderReady() && log.term() == term) {
-                lead(members, term);
+                lead(members.voting(log.voters()), term);
             }
         }
         return STEP_MS;
@@ -107,9 +111,17 @@ final class LedgerCheck {
         if (findings.term != term) {
             findings = new Findings(term, members.self());
         }
+        DigestTrail trail = machine.trail();
+        Set<String> voters = Set.copyOf(log.voters());
         members.others().forEach(other -> examine(other, term));
         Verdict before = verdict;
-        Verdict now = findings.judge(Set.copyOf(log.voters()));
+        Verdict now = findings.judge(voters);
+        if (now.serves()) {
+            trail.agreeUpTo(findings.agreedSeq(voters, trail.latest()));
+            compareForArchive(members, trail);
+        } else if (now.disputed()) {
+            trail.doubt();
+        }
         verdict = now;
         if (!now.equals(before)) {
             listener.leadChanged();
@@ -119,6 +131,15 @@ final class LedgerCheck {
             nextTransferNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TRANSFER_MS);
             LOG.error("This replica's ledger differs from that of {}, which takes the lead.", now.heir());
             log.transferLeadership(now.heir(), TRANSFER_MS);
+        }
+    }
+
+    private void compareForArchive(Members members, DigestTrail trail) {
+        if (machine.hasArchive()
+                && trail.agreedSeq() < trail.latest().provenSeq()
+                && System.nanoTime() - comparedNanos >= COMPARE_FOR_ARCHIVE_NANOS) {
+            comparedNanos = System.nanoTime();
+            members.others().forEach(poller::poll);
         }
     }
 
@@ -153,6 +174,11 @@ final class LedgerCheck {
         if (report != null && own != null) {
             differsFromLeader = own.digest() != report.mark.digest();
             hasMatchedLeader = !differsFromLeader;
+            if (differsFromLeader) {
+                trail.doubt();
+            } else {
+                trail.agreeUpTo(own.provenSeq());
+            }
             if (differsFromLeader && report.overruled.contains(self) && machine.overrule(trail)) {
                 LOG.error(
                         "This replica's ledger has parted from its cell's: it has {}, and {} has {}. It does not lead until it has copied the leader's.",

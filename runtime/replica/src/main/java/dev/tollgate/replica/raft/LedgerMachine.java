@@ -1,13 +1,7 @@
 package dev.tollgate.replica.raft;
 
-<<<<<<< HEAD
 import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.formats.Binary;
-||||||| constructed merge base
-import dev.tollgate.formats.Binary;
-=======
->>>>>>> 55539368
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.Batch;
@@ -81,7 +75,6 @@ final class LedgerMachine extends BaseStateMachine {
     private volatile Terms terms = Terms.NONE;
     private volatile @Nullable ArchiveMark archived;
     private volatile @Nullable String clusterId;
-    private volatile boolean repairing;
     private @Nullable Proposal appended;
 
     /** As of the last applied entry. Null from an earlier release's checkpoint until the log next names them. */
@@ -134,19 +127,7 @@ final class LedgerMachine extends BaseStateMachine {
         Checkpoint latest = checkpoints.latest();
         voters = latest == null ? null : latest.voters();
         terms = latest == null ? Terms.NONE : latest.terms();
-<<<<<<< HEAD
         State loaded = open(latest);
-||||||| constructed merge base
-        DiskHistory history = new DiskHistory(data.scratch().resolve("history"), latest, listener::failed);
-        CheckpointSchedule schedule = new CheckpointSchedule(tuning);
-=======
-        DiskHistory history = new DiskHistory(
-                data.scratch().resolve("history"), latest, tuning.historySegmentBytes(), this::historyFailed);
-        archived = snapshot.log().progress().archived();
-        clusterId = snapshot.charter().clusterId();
-        leaveToArchive(history);
-        CheckpointSchedule schedule = new CheckpointSchedule(tuning);
->>>>>>> 55539368
         if (latest != null) {
             setLastAppliedTermIndex(RaftMessages.termIndex(latest.position()));
         }
@@ -160,7 +141,7 @@ final class LedgerMachine extends BaseStateMachine {
     }
 
     private State open(@Nullable Checkpoint from, Snapshot snapshot, OtherReadings readings) throws IOException {
-        DiskHistory history = new DiskHistory(data.scratch().resolve("history"), from, listener::failed);
+        DiskHistory history = new DiskHistory(data.scratch().resolve("history"), from, tuning.historySegmentBytes(), listener::failed);
         CheckpointSchedule schedule = new CheckpointSchedule(tuning);
         if (from != null) {
             storage.saved(from.position());
@@ -171,6 +152,9 @@ final class LedgerMachine extends BaseStateMachine {
         }
         Activity activity = new Activity(snapshot, from == null ? null : from.activity(), history);
         Ledger ledger = new Ledger(RecoveredRaises.into(snapshot, after -> history.events(after, 1000)), activity);
+        packs = ledger.has(Capability.PACKED_HISTORY) && terms.origin() != Terms.NO_STAMP;
+        archived = snapshot.log().progress().archived();
+        clusterId = snapshot.charter().clusterId();
         DigestTrail trail = new DigestTrail(from == null ? Position.NONE : from.position(), ledger);
         return new State(history, activity, ledger, trail, schedule, readings, new Proposal.Joiner());
     }
@@ -246,7 +230,6 @@ final class LedgerMachine extends BaseStateMachine {
         return CompletableFuture.completedFuture(Message.EMPTY);
     }
 
-<<<<<<< HEAD
     /** False if a close is under way. The rest of the log is then skipped, as in a pause. */
     private boolean reportAndLetRatisStop(Throwable fault) {
         boolean isFirst = ending.compareAndSet(false, true);
@@ -262,23 +245,6 @@ final class LedgerMachine extends BaseStateMachine {
         }
     }
 
-||||||| constructed merge base
-=======
-    /** An entry that meets damage would meet it again at every start, sooner than the scrub could repair it. */
-    private void historyFailed(Throwable fault) {
-        try {
-            boolean whileApplying = Thread.holdsLock(this);
-            if (whileApplying) {
-                data.markForFullCheck();
-            }
-        } catch (IOException unmarked) {
-            fault.addSuppressed(unmarked);
-        } finally {
-            listener.failed(fault);
-        }
-    }
-
->>>>>>> 55539368
     private void apply(TransactionContext transaction) throws IOException {
         LogEntryProto entry = transaction.getLogEntry();
         Position position = new Position(entry.getTerm(), entry.getIndex());
@@ -287,37 +253,8 @@ final class LedgerMachine extends BaseStateMachine {
             // This replica proposed it, so its own ledger now answers.
             state.readings.settle();
         }
-<<<<<<< HEAD
         Step step = advanceBestReading(entry);
         State now = state;
-        if (step != null && now.ledger.hasLevel(FeatureLevel.TWO)) {
-||||||| constructed merge base
-        Batch batch = transaction.getStateMachineContext() instanceof Proposal own
-                ? own.batch()
-                : Binary.decode(bytes.toByteArray(), Batch.class);
-        Applied applied = now.ledger.apply(batch);
-        now.history.endBatch();
-        if (now.ledger.hasLevel(FeatureLevel.TWO)) {
-=======
-        EncodedBatch encoded = transaction.getStateMachineContext() instanceof Proposal own
-                ? own.encoded()
-                : EncodedBatch.read(bytes.toByteArray());
-        Batch batch = encoded.batch();
-        Applied applied = now.ledger.apply(batch);
-        packs = now.ledger.has(Capability.PACKED_HISTORY);
-        if (now.ledger.hasLevel(FeatureLevel.TWO)) {
->>>>>>> 55539368
-            terms = terms.withOrigin(LoggedTerms.stampOf(entry));
-        }
-        if (packs) {
-            now.history.useSegments(owner());
-        }
-        now.history.endBatch(encoded);
-        if (applied != null) {
-            archived = applied.books().progress().archived();
-            clusterId = applied.books().estate().charter().clusterId();
-            leaveToArchive(now.history);
-        }
         updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
         if (step == null) {
             return;
@@ -334,7 +271,6 @@ final class LedgerMachine extends BaseStateMachine {
         }
     }
 
-<<<<<<< HEAD
     private @Nullable Step advanceBestReading(LogEntryProto entry) throws IOException {
         OtherReadings readings = state.readings;
         Step step = advance(state, entry, batch -> readings.apply(batch, state.history));
@@ -393,19 +329,29 @@ final class LedgerMachine extends BaseStateMachine {
     }
 
     /** Null unless the entry completes a batch. */
-    private static @Nullable Step advance(State now, LogEntryProto entry, Consumer<Batch> beforehand) {
+    private @Nullable Step advance(State now, LogEntryProto entry, Consumer<Batch> beforehand) {
         ByteString bytes = entry.hasStateMachineLogEntry()
                 ? now.pieces.add(entry.getStateMachineLogEntry().getLogData())
                 : null;
         Step step = null;
         if (bytes != null) {
             // The leader decodes its own batch too, since the object may hold what the bytes do not.
-            Batch batch = Binary.decode(bytes.toByteArray(), Batch.class);
+            EncodedBatch encoded = EncodedBatch.read(bytes.toByteArray());
+            Batch batch = encoded.batch();
             beforehand.accept(batch);
             step = new Step(batch.epoch(), bytes.size(), now.ledger.apply(batch));
-            now.history.endBatch();
+            if (now.ledger.hasLevel(FeatureLevel.TWO)) {
+                terms = terms.withOrigin(LoggedTerms.stampOf(entry));
+            }
+            packs = now.ledger.has(Capability.PACKED_HISTORY);
+            if (packs) {
+                now.history.useSegments(owner());
+            }
+            now.history.endBatch(encoded);
             if (step.applied != null) {
                 now.activity.applied(batch);
+                archived = step.applied.books().progress().archived();
+                clusterId = step.applied.books().estate().charter().clusterId();
             }
         }
         now.trail.add(new Position(entry.getTerm(), entry.getIndex()), now.ledger);
@@ -472,26 +418,32 @@ final class LedgerMachine extends BaseStateMachine {
         }
     }
 
-||||||| constructed merge base
-=======
     private HistoryOwner owner() {
         return new HistoryOwner(data.identity().cluster(), data.identity().cell(), terms.origin());
     }
 
-    private void leaveToArchive(DiskHistory history) {
-        history.leaveToArchive(archived == null || repairing ? 0 : archived.lastSeq());
-    }
-
-    /** A repair adds the events that follow another replica's checkpoint from this one's disk, so they must stay there. */
-    void setRepairing(boolean damaged) {
-        if (damaged != repairing) {
+    /**
+     * Lets the history forget what the log says is archived, as far as this ledger is known to be the cell's. A repair adds
+     * the events that follow another replica's checkpoint from this one's disk, so during one they must stay there.
+     */
+    void trimHistory(boolean repairing) {
+        if (trimmableSeq(repairing) != state.history.leftToArchive()) {
             synchronized (this) {
-                repairing = damaged;
                 if (!paused) {
-                    leaveToArchive(state.history);
+                    state.history.leaveToArchive(trimmableSeq(repairing));
                 }
             }
         }
+    }
+
+    private long trimmableSeq(boolean repairing) {
+        ArchiveMark mark = archived;
+        return mark == null || repairing ? 0 : Math.min(mark.lastSeq(), state.trail.agreedSeq());
+    }
+
+    /** Whether a leader has begun an archive. */
+    boolean hasArchive() {
+        return archived != null;
     }
 
     /** It waits for the entry that is being applied, so the position covers every event that the history had before. */
@@ -499,7 +451,7 @@ final class LedgerMachine extends BaseStateMachine {
         Position applied = RaftMessages.position(getLastAppliedTermIndex());
         return packs || state.history.hasSegments()
                 ? new LogStanding(
-                        owner(), clusterId, new StampedPosition(applied, terms.stampOf(applied.term())), archived)
+                        owner(), clusterId, new StampedPosition(applied, terms.stampOf(applied.term())), archived, state.trail.agreedSeq())
                 : null;
     }
 
@@ -507,10 +459,9 @@ final class LedgerMachine extends BaseStateMachine {
     LogStanding standingOf(long origin) {
         HistoryOwner owner =
                 new HistoryOwner(data.identity().cluster(), data.identity().cell(), origin);
-        return new LogStanding(owner, clusterId, new StampedPosition(Position.NONE, Terms.NO_STAMP), null);
+        return new LogStanding(owner, clusterId, new StampedPosition(Position.NONE, Terms.NO_STAMP), null, 0);
     }
 
->>>>>>> 55539368
     private void checkpoint(State now, Position position) {
         reading = null;
         Checkpoint.Extras extras = new Checkpoint.Extras(now.activity.stored(), voters, terms);
@@ -551,7 +502,7 @@ final class LedgerMachine extends BaseStateMachine {
         }
         if (trimmed || state.history.hasUnsavedMigration()) {
             synchronized (this) {
-                if (state.schedule.isIdle()
+                if (!state.schedule.isSaving()
                         && !RaftMessages.position(getLastAppliedTermIndex()).equals(checkpoints.latestPosition())) {
                     checkpointNow();
                 }

@@ -30,15 +30,11 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param origin what tells its cell from one that was founded alike, or zero
      * @param terms the latest terms of its records. Null from the release before this one.
      * @param tailTerms the first entry of each term beyond what it knows to be committed, or null if it does not say
-<<<<<<< HEAD
      * @param ledger null from release 0.4.0 or earlier
      * @param brisk its disk and processor have kept {@link Pace}. False from those releases.
-     * @param resting it was too slow as the leader, and does not want the lead back yet
-||||||| constructed merge base
-=======
-     * @param vitals null from release 0.3.0
+     * @param resting it is ailing, or was too slow as the leader, and does not want the lead back yet
+     * @param vitals null from release 0.5.0 or earlier
      * @param lineup null in a cell that has never had standbys
->>>>>>> 55539368
      */
     record Details(
             boolean leads,
@@ -53,18 +49,12 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
             @Nullable String founding,
             long origin,
             @Nullable Terms terms,
-<<<<<<< HEAD
             @Nullable List<Position> tailTerms,
             LedgerCheck.@Nullable Report ledger,
             boolean brisk,
-            boolean resting) {}
-||||||| constructed merge base
-            @Nullable List<Position> tailTerms) {}
-=======
-            @Nullable List<Position> tailTerms,
+            boolean resting,
             @Nullable Vitals vitals,
             @Nullable StoredLineup lineup) {}
->>>>>>> 55539368
 
     /**
      * How far the restart rule lets it take part.

@@ -9,22 +9,8 @@ import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.jspecify.annotations.Nullable;
 
-<<<<<<< HEAD
 /** One entry on its way into the log: a batch, or a piece of one that is too large for an entry. */
 record Proposal(Batch batch, int piece, boolean last, ByteString content) implements Message {
-||||||| constructed merge base
-/**
- * One entry on its way into the log: a batch, or a piece of one that is too large for an entry. The leader keeps the
- * batch itself, so that it need not decode what it encoded.
- */
-record Proposal(Batch batch, int piece, boolean last, ByteString content) implements Message {
-=======
-/**
- * One entry on its way into the log: a batch, or a piece of one that is too large for an entry. The leader keeps the
- * batch itself, so that it need not decode what it encoded.
- */
-record Proposal(EncodedBatch encoded, int piece, boolean last, ByteString content) implements Message {
->>>>>>> 55539368
     static final int MAX_BYTES = 1 << 20;
 
     /** A stored format. A piece begins with one of these, and a whole batch with a higher byte. */
@@ -33,8 +19,9 @@ record Proposal(EncodedBatch encoded, int piece, boolean last, ByteString conten
     private static final byte MIDDLE = 2;
     private static final byte LAST = 3;
 
-    static List<Proposal> of(EncodedBatch batch) {
-        ByteString whole = UnsafeByteOperations.unsafeWrap(batch.bytes());
+    static List<Proposal> of(EncodedBatch encoded) {
+        Batch batch = encoded.batch();
+        ByteString whole = UnsafeByteOperations.unsafeWrap(encoded.bytes());
         if (whole.size() <= MAX_BYTES) {
             return List.of(new Proposal(batch, 0, true, whole));
         }
@@ -49,19 +36,14 @@ record Proposal(EncodedBatch encoded, int piece, boolean last, ByteString conten
         return pieces;
     }
 
-    Batch batch() {
-        return encoded.batch();
-    }
-
     /** Whether this may come right after {@code previous} in the log. */
     boolean follows(@Nullable Proposal previous) {
-        Batch batch = batch();
         if (batch.seq() == 0) {
             return true;
         }
         return previous != null
-                && batch.epoch() == previous.batch().epoch()
-                && batch.seq() == previous.batch().seq() + (previous.last ? 1 : 0)
+                && batch.epoch() == previous.batch.epoch()
+                && batch.seq() == previous.batch.seq() + (previous.last ? 1 : 0)
                 && piece == (previous.last ? 0 : previous.piece + 1);
     }
 

@@ -19,13 +19,13 @@ final class Reach {
         this.poller = poller;
     }
 
-    synchronized void step(List<String> others, long term) {
+    synchronized void step(List<String> others, long term, long everyNanos) {
         long now = System.nanoTime();
         if (term != knownTerm) {
             knownTerm = term;
             termSeenNanos = now;
         }
-        boolean due = now - polledNanos > KEEP_IN_TOUCH_NANOS;
+        boolean due = now - polledNanos > everyNanos;
         polledNanos = due ? now : polledNanos;
         for (String other : others) {
             StatusPoller.Poll last = poller.latest(other);

@@ -51,16 +51,13 @@ final class Recovery {
     private static final String OVERRIDE = " To go on without them, run: tollgate replica override";
 
     /** Who must answer if no leader does, and how many may vote. */
-    private record Awaited(Set<String> others, boolean witnesses, int voters) {}
-
-    /** The entry that a leader will write next, and that leader's voters. */
-    private record NewEntry(Position position, Set<String> voters) {}
+    private record Awaited(Set<String> others, boolean witnesses, int voters, boolean byLineup) {}
 
     /** An entry that a leader had yet to write after this start, and its voters then. */
-    private record NewEntry(Position position, List<String> voters) {
+    private record NewEntry(Position position, Set<String> voters) {
         boolean isOutdatedBy(PeerStatus leader) {
             return leader.term() > position.term()
-                    || (leader.term() == position.term() && leader.voterCount() > voters.size());
+                    || (leader.term() == position.term() && !voters.equals(Set.copyOf(leader.details().voters())));
         }
     }
 
@@ -161,7 +158,7 @@ final class Recovery {
             Awaited awaited = awaited(members, lineup, heard);
             explainSilence(awaited);
             heard.keySet().retainAll(awaited.others);
-            Floor floor = knowsEveryVoter(members, awaited, heard) && takeName(awaited, heard)
+            Floor floor = knowsEveryVoter(members, awaited, heard) && takeName(members, awaited, heard)
                     ? findFloor(members, awaited, counted(heard))
                     : null;
             if (floor != null && !stranger) {
@@ -205,21 +202,15 @@ final class Recovery {
      * An override at another replica holds for the processes that answered it, and for no later one: the replica
      * may have acknowledged records in between. It is not needed beside a leader.
      */
-<<<<<<< HEAD
-    private Awaited awaited(Members members, Map<String, PeerStatus> heard) {
-        Set<String> everyone = new HashSet<>(members.others());
-        everyone.removeAll(absentNewcomers(members, heard.values()));
-||||||| constructed merge base
-    private Awaited awaited(Members members, Map<String, PeerStatus> heard) {
-        Set<String> everyone = Set.copyOf(members.others());
-=======
     private Awaited awaited(Members members, @Nullable Lineup lineup, Map<String, PeerStatus> heard) {
         Set<String> everyone = new TreeSet<>(lineup == null ? members.planned() : lineup.names());
         int voters = everyone.size();
         everyone.remove(members.self());
->>>>>>> 55539368
+        if (lineup == null) {
+            everyone.removeAll(absentNewcomers(members, heard.values()));
+        }
         if (heard.values().stream().anyMatch(PeerStatus::leads)) {
-            return new Awaited(everyone, true, voters);
+            return new Awaited(everyone, true, voters, lineup != null);
         }
         for (Map.Entry<String, PeerStatus> one : heard.entrySet()) {
             Map<String, Long> answered = one.getValue().details().readiness().goesOnWith();
@@ -227,10 +218,10 @@ final class Recovery {
                 Set<String> others = new HashSet<>(answered.keySet());
                 others.add(one.getKey());
                 others.remove(members.self());
-                return new Awaited(heard.keySet().containsAll(everyone) ? everyone : others, false, voters);
+                return new Awaited(heard.keySet().containsAll(everyone) ? everyone : others, false, voters, lineup != null);
             }
         }
-        return new Awaited(everyone, true, voters);
+        return new Awaited(everyone, true, voters, lineup != null);
     }
 
     /**
@@ -286,17 +277,13 @@ final class Recovery {
     }
 
     /** Not before it has heard enough for a floor, so that a replaced machine that starts again displaces nobody. */
-    private boolean takeName(Awaited awaited, Map<String, PeerStatus> heard) throws IOException {
+    private boolean takeName(Members members, Awaited awaited, Map<String, PeerStatus> heard) throws IOException {
         boolean enough = heard.size() == awaited.others.size()
-<<<<<<< HEAD
-                || heard.values().stream()
-                        .anyMatch(one -> leadsThisVoter(one, members)
-                                && isMajority(heard.keySet(), one.details().voters()));
-||||||| constructed merge base
-                || (2 * heard.size() > members.size() && heard.values().stream().anyMatch(PeerStatus::leads));
-=======
-                || (2 * heard.size() > awaited.voters && heard.values().stream().anyMatch(PeerStatus::leads));
->>>>>>> 55539368
+                || (awaited.byLineup
+                        ? 2 * heard.size() > awaited.voters && heard.values().stream().anyMatch(PeerStatus::leads)
+                        : heard.values().stream()
+                                .anyMatch(one -> leadsThisVoter(one, members)
+                                        && isMajority(heard.keySet(), one.details().voters())));
         if (enough && !roster.holdsName()) {
             roster.takeName();
         }
@@ -367,7 +354,7 @@ final class Recovery {
             return null;
         }
         Map<String, PeerStatus> ours = withoutStrangers(heard, provenance);
-        Floor floor = fromLeader(members, ours);
+        Floor floor = fromLeader(members, awaited, ours);
         if (floor == null && hasHeardEveryone(members, awaited, heard, overridden)) {
             floor = highest(ours.values());
         }
@@ -394,44 +381,19 @@ final class Recovery {
         return ours;
     }
 
-<<<<<<< HEAD
-    private @Nullable Floor fromLeader(Members members, Map<String, PeerStatus> heard) {
+    private @Nullable Floor fromLeader(Members members, Awaited awaited, Map<String, PeerStatus> heard) {
         for (PeerStatus status : heard.values()) {
-            if (leadsThisVoter(status, members)
+            if ((awaited.byLineup ? leadsItsLineup(status, members) : leadsThisVoter(status, members))
                     && status.last().term() == status.term()
                     && (newEntry == null || newEntry.isOutdatedBy(status))) {
                 newEntry = new NewEntry(
                         new Position(status.term(), status.last().index() + 1),
-                        status.details().voters());
-||||||| constructed merge base
-    private @Nullable Floor fromLeader(Members members, Collection<PeerStatus> heard) {
-        for (PeerStatus status : heard) {
-            Details details = status.details();
-            boolean leadsAll = details.leads()
-                    && !details.votersAreChanging()
-                    && details.voters().size() == members.size();
-            if (leadsAll
-                    && status.last().term() == status.term()
-                    && (newEntry == null || status.term() > newEntry.term())) {
-                newEntry = new Position(status.term(), status.last().index() + 1);
-=======
-    private @Nullable Floor fromLeader(Members members, Map<String, PeerStatus> heard) {
-        for (PeerStatus status : heard.values()) {
-            Details details = status.details();
-            Lineup lineup = status.lineup();
-            Set<String> voters = Set.copyOf(lineup == null ? members.planned() : lineup.voters());
-            boolean leadsAll =
-                    details.leads() && !details.votersAreChanging() && voters.equals(Set.copyOf(details.voters()));
-            if (leadsAll && status.last().term() == status.term() && isNews(status.term(), voters)) {
-                newEntry =
-                        new NewEntry(new Position(status.term(), status.last().index() + 1), voters);
->>>>>>> 55539368
+                        Set.copyOf(status.details().voters()));
             }
         }
         if (newEntry == null) {
             return null;
         }
-<<<<<<< HEAD
         Position entry = newEntry.position;
         Map<String, PeerStatus> holders = new HashMap<>(heard);
         holders.values()
@@ -440,30 +402,6 @@ final class Recovery {
         return isMajority(holders.keySet(), newEntry.voters)
                 ? new Floor(Math.max(entry.term(), log.term()), entry, newEntry.voters.size())
                 : null;
-||||||| constructed merge base
-        long holders = heard.stream()
-                .filter(status -> status.term() == entry.term() && status.last().reaches(entry))
-                .count();
-        return 2 * holders > members.size()
-                ? new Floor(Math.max(entry.term(), log.term()), entry, members.size())
-                : null;
-=======
-        Position entry = newEntry.position;
-        int voters = newEntry.voters.size();
-        long holders = newEntry.voters.stream()
-                .map(heard::get)
-                .filter(status -> status != null
-                        && status.term() == entry.term()
-                        && status.last().reaches(entry))
-                .count();
-        return 2 * holders > voters ? new Floor(Math.max(entry.term(), log.term()), entry, voters) : null;
-    }
-
-    private boolean isNews(long term, Set<String> voters) {
-        return newEntry == null
-                || term > newEntry.position.term()
-                || (term == newEntry.position.term() && !voters.equals(newEntry.voters));
->>>>>>> 55539368
     }
 
     /** While a growth waits, the leader has fewer voters than the files list. */
@@ -474,7 +412,17 @@ final class Recovery {
                 && details.voters().contains(members.self());
     }
 
-    private static boolean isMajority(Set<String> replicas, List<String> voters) {
+    /** While a swap is under way, its log may name other voters than the ones that it has announced. */
+    private static boolean leadsItsLineup(PeerStatus status, Members members) {
+        Details details = status.details();
+        Lineup lineup = status.lineup();
+        return details.leads()
+                && !details.votersAreChanging()
+                && Set.copyOf(lineup == null ? members.planned() : lineup.voters())
+                        .equals(Set.copyOf(details.voters()));
+    }
+
+    private static boolean isMajority(Set<String> replicas, Collection<String> voters) {
         return 2 * voters.stream().filter(replicas::contains).count() > voters.size();
     }
 

@@ -46,9 +46,12 @@ final class Swaps {
         silences.look(members.others(), other -> running(other).isPresent(), hasLeader, Monotonic.millis());
     }
 
-    /** The voters to change to now, or null. Call it only while this replica has no change under way. */
+    /**
+     * The voters to change to now, or null. Call it only while this replica has no change under way. Unless {@code mayChange},
+     * it only announces the lineup, which a restarted replica may be waiting for.
+     */
     @Nullable
-    List<String> next(Members members) throws IOException {
+    List<String> next(Members members, boolean mayChange) throws IOException {
         long term = log.term();
         Voters named = log.namedVoters();
         List<String> voters = named.current().stream().sorted().toList();
@@ -64,7 +67,7 @@ final class Swaps {
         boolean isShort = voters.size() < members.planned().size();
         String nominee = isShort && allowed.getAsBoolean() ? nominee(members, voters) : null;
         Lineup lineup = lineups.announce(term, voters, nominee);
-        if (!allowed.getAsBoolean() || !votersAgree(members, lineup, new Position(term, named.index()))) {
+        if (!mayChange || !allowed.getAsBoolean() || !votersAgree(members, lineup, new Position(term, named.index()))) {
             return null;
         }
         if (nominee != null) {

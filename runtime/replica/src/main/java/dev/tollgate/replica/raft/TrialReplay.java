@@ -1,6 +1,6 @@
 package dev.tollgate.replica.raft;
 
-import dev.tollgate.formats.Binary;
+import dev.tollgate.replica.store.EncodedBatch;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Claims;
@@ -58,7 +58,7 @@ final class TrialReplay {
         if (bytes == null || lost != null) {
             return;
         }
-        Batch batch = Binary.decode(bytes.toByteArray(), Batch.class);
+        Batch batch = EncodedBatch.read(bytes.toByteArray()).batch();
         Applied applied = ledger.apply(batch);
         if (applied == null
                 || applied.books().estate().charter().version()

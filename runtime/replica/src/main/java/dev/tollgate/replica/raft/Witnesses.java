@@ -10,16 +10,6 @@ import org.jspecify.annotations.Nullable;
  * time, only they can tell. A committed entry is in every later leader's log, so a sound cell is never held up by this.
  */
 final class Witnesses {
-<<<<<<< HEAD
-||||||| constructed merge base
-    /** An override moves the cell to the next block of terms. What was seen in earlier blocks is then given up. */
-    private static final long TERMS_PER_BLOCK = 100_000;
-
-=======
-    /** An override moves the cell to the next block of terms. What was seen in earlier blocks is then given up. */
-    static final long TERMS_PER_BLOCK = 100_000;
-
->>>>>>> 55539368
     private record Sighting(String node, Position position, long stamp) {}
 
     private final LocalLog log;

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a leader's history to the archive, for one term. It writes only committed events, under keys that follow from
+ * Copies a leader's history to the archive, for one term. It writes only events that most replicas agree on, under keys that follow from
  * them, and deletes an object only when a larger one has its events. So a deposed leader's late calls harm nothing.
  * One thread uploads the sealed segments, and another the newest events.
  */
@@ -29,6 +29,10 @@ public final class ArchiveWriter {
     private final Path scratch;
     private final Uploads uploads;
     private final Optional<StampedPosition> furthestCommit;
+
+    /** Sealed segments that earlier leaders have uploaded, and not logged. */
+    private final List<ArchivedSegment> unlogged;
+
     private List<ArchivedSegment> newest;
     private volatile long sealedSeq;
     /** Each attempt at a segment uses one key, or those that fail late would fill the store with copies. */
@@ -48,6 +52,7 @@ public final class ArchiveWriter {
         newest = archive.list(CellArchive.NEWEST);
         List<ArchivedSegment> all = archive.list(CellArchive.SEGMENTS);
         all.stream().filter(segment -> segment.lastSeq() <= sealedSeq).forEach(archive::note);
+        unlogged = all.stream().filter(segment -> segment.lastSeq() > sealedSeq).toList();
         all.addAll(newest);
         furthestCommit = CellArchive.furthestOf(all);
     }
@@ -79,9 +84,10 @@ public final class ArchiveWriter {
     /** Uploads the next sealed segment with its index, and reads both back. False if there is none. */
     public boolean uploadSegment() throws IOException {
         LocalSegment next = sealedWith(sealedSeq + 1).orElse(null);
-        if (next == null) {
+        if (next == null || next.listed().lastSeq() > log.get().agreedSeq()) {
             return false;
         }
+        uploads.requireSameEvents(next, unlogged);
         uploads.putIndexOf(next);
         namedAt = namedAt == null ? log.get().applied() : namedAt;
         archive.note(uploads.put(CellArchive.SEGMENTS, next, namedAt));
@@ -99,14 +105,14 @@ public final class ArchiveWriter {
         newest = archive.list(CellArchive.NEWEST);
     }
 
-    /** Uploads the events that the archive lacks. False if it leaves them to {@link #uploadSegment}, which is far behind. */
+    /** Uploads the agreed events that the archive lacks. False if it leaves them to {@link #uploadSegment}, which is far behind. */
     public boolean uploadNewest() throws IOException {
         // Also with nothing to upload, since the caller takes true to mean that the archive is whole.
         archive.requireOwnStore();
         long afterSeq = sealedSeq;
         List<ArchivedSegment> chain = ArchivedSegment.chain(afterSeq, newest);
         long reach = ArchivedSegment.lastSeqOf(chain, afterSeq);
-        long lastSeq = history.inSegments(SegmentStore::lastSeq, 0L);
+        long lastSeq = Math.min(log.get().agreedSeq(), history.inSegments(SegmentStore::lastSeq, 0L));
         boolean near = lastSeq <= reach || history.inSegments(segments -> segments.isRecent(reach + 1), false);
         if (near && lastSeq > reach) {
             List<HistoryFile> pieces = new ArrayList<>();
@@ -133,7 +139,9 @@ public final class ArchiveWriter {
         try (piece) {
             while (piece.lastSeq() < lastSeq) {
                 for (EventBlock block : blocksFrom(piece.lastSeq() + 1)) {
-                    piece.append(block);
+                    if (piece.lastSeq() < lastSeq) {
+                        piece.append(block);
+                    }
                 }
             }
             newest.add(uploads.put(

@@ -117,14 +117,8 @@ public final class Backup {
     /** The log goes first, so that it reaches back to the checkpoint. */
     private static void gather(DataFolder source, DataFolder target, Carrier carrier, int attempts) throws IOException {
         try {
-<<<<<<< HEAD
             carry(
                     carrier,
-||||||| constructed merge base
-            link(
-=======
-            Folders.link(
->>>>>>> 55539368
                     Stream.of(
                                     source.identityFile(),
                                     source.foundingFile(),
@@ -134,38 +128,20 @@ public final class Backup {
                             .toList(),
                     target.root());
             List<Path> segments = Folders.list(source.log());
-<<<<<<< HEAD
             carry(carrier, segments, target.log());
-||||||| constructed merge base
-            link(segments, frozen.log());
-=======
-            Folders.link(segments, frozen.log());
->>>>>>> 55539368
             if (!segments.equals(Folders.list(source.log()))) {
                 throw new NoSuchFileException(source.log().toString(), null, "the log kept moving on. Try again.");
             }
             Checkpoint latest = new Checkpoints(source).latest();
             if (latest != null) {
-<<<<<<< HEAD
                 carry(
                         carrier,
-||||||| constructed merge base
-                link(
-=======
-                Folders.link(
->>>>>>> 55539368
                         latest.files(),
-<<<<<<< HEAD
                         target.checkpoints().resolve(latest.folder().getFileName()));
-||||||| constructed merge base
-                        frozen.checkpoints().resolve(latest.folder().getFileName()));
-=======
-                        frozen.checkpoints().resolve(latest.folder().getFileName()));
                 // Runs go first, since they are deleted once they are merged.
                 List<Path> shared = new ArrayList<>(latest.sharedFiles());
                 shared.sort(Comparator.comparing(HistoryFile::isRun).reversed());
-                Folders.link(shared, frozen.history());
->>>>>>> 55539368
+                carry(carrier, shared, target.history());
             }
         } catch (NoSuchFileException movedOn) {
             if (attempts == 1) {
@@ -175,7 +151,6 @@ public final class Backup {
             gather(source, target, carrier, attempts - 1);
         }
     }
-<<<<<<< HEAD
 
     private static void carry(Carrier carrier, List<Path> files, Path folder) throws IOException {
         Files.createDirectories(folder);
@@ -183,14 +158,4 @@ public final class Backup {
             carrier.carry(file, folder.resolve(file.getFileName()));
         }
     }
-||||||| constructed merge base
-
-    private static void link(List<Path> files, Path folder) throws IOException {
-        Files.createDirectories(folder);
-        for (Path file : files) {
-            Files.createLink(folder.resolve(file.getFileName()), file);
-        }
-    }
-=======
->>>>>>> 55539368
 }

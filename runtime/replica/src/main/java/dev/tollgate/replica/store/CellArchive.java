@@ -242,7 +242,7 @@ public final class CellArchive {
         return page.events;
     }
 
-    private SegmentReader readerOf(ArchivedSegment segment) throws IOException {
+    SegmentReader readerOf(ArchivedSegment segment) throws IOException {
         int slot = (int) (segment.file().checksum().crc32c() % CACHED_FOOTERS);
         Opened opened = readers.get(slot);
         if (opened == null || !opened.object.equals(segment.object())) {

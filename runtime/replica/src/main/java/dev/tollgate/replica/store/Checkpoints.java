@@ -95,21 +95,17 @@ public final class Checkpoints {
         return adopted;
     }
 
-<<<<<<< HEAD
     /** Keeps the latest for the operator, unless one is kept already. It may be the only record of some answers. */
     public synchronized void keepAsParted() throws IOException {
         Checkpoint latest = latest();
         if (latest != null && !Files.exists(data.parted())) {
             Path links = Files.createTempDirectory(data.scratch(), "parted");
-            for (Path file : latest.files()) {
-                Files.createLink(links.resolve(file.getFileName()), file);
-            }
+            Folders.link(latest.files(), links);
+            Folders.link(latest.sharedFiles(), links);
             Folders.publish(links, data.parted());
         }
     }
 
-||||||| constructed merge base
-=======
     /** Moves the history's sealed files to the shared folder. One that is there already is the same, or damaged. */
     private void share(Path whole) throws IOException {
         List<Path> files = Folders.list(whole).stream()
@@ -129,7 +125,6 @@ public final class Checkpoints {
         Folders.sync(data.group());
     }
 
->>>>>>> 55539368
     /** The repair of a damaged one, in a cell that has logged nothing since. */
     private synchronized void replace(Path whole, Position position) throws IOException {
         Folders.syncAll(whole);

@@ -20,35 +20,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
-/**
- * The layout of a replica's folder.
- *
- * <ul>
- *   <li>{@code identity.json}, {@code founding.json}: the format version (1), the cell and the founding topology. A
- *       replica refuses a folder that does not match, and other replicas whose founding differs.
- *   <li>{@code origin.smile}: the cell's generation, which tells it from one of another cluster with the same topology.
- *       A replica whose folder has another exits. It is set at feature level 2.
- *   <li>{@code raft/GROUP/current/}: Raft's log, term and vote.
- *   <li>{@code raft/GROUP/sm/TERM_INDEX/}: checkpoints, which hold the ledger, the voters, the terms so far, the list
- *       of the history's files, and a link to its unsealed segment.
- *   <li>{@code raft/GROUP/history/}: the sealed segments, the index runs and the hashes of archived IDs, which the
- *       checkpoints share.
- *   <li>{@code usage/}: sums of the history for the {@code usage} command, rebuilt if they are lost.
- *   <li>{@code scratch/}: the files that the history has written since the start. It is emptied at every start.
- *   <li>{@code incoming/}: a checkpoint that is being copied.
- *   <li>{@code seal}, {@code seal-0}, {@code seal-1}: the seal, which says how far the log is synced, and two files
- *       whose change times tell it from a copy.
- *   <li>{@code other-sites.smile}: the sites that are not the cell's own. It is written from feature level 2 on.
- *   <li>{@code lineup.smile}: in a cell with standbys, who votes, and which standby is being added.
- *   <li>{@code starts.smile}: for each replica of the cell, its latest start, and the latest that was cleared to take
- *       part.
- *   <li>{@code backup}, {@code founder}, {@code check-all}, {@code lock}: markers of a restored backup, a used ticket,
- *       a history to be checked in full, and a running process.
- * </ul>
- *
- * <p>Decisions, renewals and releases are packed by {@code RecordLayout}. Other records are Smile (binary JSON). {@code
- * EncodedBatch}, {@code SegmentReader}, {@code EventBlock} and {@code IdRun} describe their bytes.
- */
+/** The layout of a replica's folder. docs/storage.md describes it. */
 public record DataFolder(Path root, Identity identity) {
     static final String HISTORY = "history";
 
@@ -141,7 +113,7 @@ public record DataFolder(Path root, Identity identity) {
         }
     }
 
-    /** Has the next start read every table. */
+    /** Has the next start read all of the history, and not only its newest part. */
     Path badBlockMark() {
         return root.resolve("bad-block");
     }
@@ -244,15 +216,6 @@ public record DataFolder(Path root, Identity identity) {
     /** Marks a backup, until a replica that was started on it has caught up. */
     public Path backupMark() {
         return root.resolve("backup");
-    }
-
-    /** Has the next start read all of the history, and not only its newest part. */
-    public void markForFullCheck() throws IOException {
-        Files.write(fullCheckMark(), new byte[0]);
-    }
-
-    Path fullCheckMark() {
-        return root.resolve("check-all");
     }
 
     /** Stands for a founding ticket that has been handed in, until the first entry is committed. */

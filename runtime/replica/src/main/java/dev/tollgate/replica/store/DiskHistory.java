@@ -1,5 +1,6 @@
 package dev.tollgate.replica.store;
 
+import java.util.Optional;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Outcome;
@@ -47,53 +48,9 @@ public final class DiskHistory implements History, AutoCloseable {
         T on(WorkingCopy copy) throws RocksDBException, IOException;
     }
 
-<<<<<<< HEAD
-    /** RocksDB's working copy of a checkpoint. */
-    private static final class WorkingCopy {
-        final Path folder;
-        final EventTables tables;
-        volatile Manifest checksums;
-
-        WorkingCopy(Path folder, @Nullable Checkpoint from) throws IOException {
-            this.folder = folder;
-            checksums = from == null ? Manifest.EMPTY : from.manifest();
-            Folders.delete(folder);
-            Files.createDirectories(folder);
-            if (from != null) {
-                from.restoreHistory(folder);
-            }
-            try {
-                tables = new EventTables(folder);
-            } catch (RocksDBException fault) {
-                throw HistoryCheck.explained(folder, fault);
-            }
-        }
-||||||| constructed merge base
-    /** RocksDB's working copy of a checkpoint. */
-    private static final class WorkingCopy {
-        final Path folder;
-        final EventTables tables;
-        volatile Manifest checksums;
-
-        WorkingCopy(Path folder, @Nullable Checkpoint from) throws IOException {
-            this.folder = folder;
-            checksums = from == null ? Manifest.EMPTY : from.manifest();
-            Folders.delete(folder);
-            Files.createDirectories(folder);
-            if (from != null) {
-                from.restoreHistory(folder);
-            }
-            try {
-                tables = new EventTables(folder);
-            } catch (RocksDBException fault) {
-                throw new IOException(fault.getMessage(), fault);
-            }
-        }
-=======
     @FunctionalInterface
     interface SegmentAccess<T> {
         T on(SegmentStore segments) throws IOException;
->>>>>>> 55539368
     }
 
     private final long segmentBytes;
@@ -109,7 +66,7 @@ public final class DiskHistory implements History, AutoCloseable {
     private volatile WorkingCopy copy;
     private List<Event> page = new ArrayList<>();
     private @Nullable HistoryOwner owner;
-    private long archivedSeq;
+    private volatile long archivedSeq;
 
     /** Replaces {@code folder} by the checkpoint's content. {@code onFault} hears of a failed read or write. */
     public DiskHistory(Path folder, @Nullable Checkpoint from, Consumer<Throwable> onFault) throws IOException {
@@ -143,17 +100,12 @@ public final class DiskHistory implements History, AutoCloseable {
         }
     }
 
-<<<<<<< HEAD
+    /** It is asked only about leases that are held, whose segments are never left to the archive. */
     @Override
     public Optional<Instant> admittedAt(String id) {
-        return inTurn(open -> Optional.ofNullable(open.admission(id))).join().map(Event::time);
+        return inTurn(open -> open.admission(id)).join().map(Event::time);
     }
 
-    /** Hands what was appended to the writer. Waits only if the writer is far behind. */
-||||||| constructed merge base
-    /** Hands what was appended to the writer. Waits only if the writer is far behind. */
-=======
->>>>>>> 55539368
     public void endBatch() {
         endBatch(null);
     }
@@ -215,18 +167,12 @@ public final class DiskHistory implements History, AutoCloseable {
         return absences.contains(id) ? null : use(open -> open.peek(id)).orElse(null);
     }
 
-<<<<<<< HEAD
-    /** It sees only those that {@link #events} has given, or could. */
+    /** It sees only those that {@link #events} has given, or could. Null also if the ID has been left to the archive. */
     public Event.@Nullable Admit admission(String id) {
-        return use(open -> Optional.ofNullable(open.admission(id))).orElse(null);
+        return use(open -> open.admission(id)).orElse(null);
     }
 
-    /** Spares later look-ups of a new ID the search. It never waits for the disk, so an event loop may call it. */
-||||||| constructed merge base
-    /** Spares later look-ups of a new ID the search. It never waits for the disk, so an event loop may call it. */
-=======
     /** Spares later look-ups of a new ID the search of the tables. It never waits for the disk, so an event loop may call it. */
->>>>>>> 55539368
     public void expect(String id) {
         if (copy.hasSegments() || !closing.readLock().tryLock()) {
             return;
@@ -260,6 +206,11 @@ public final class DiskHistory implements History, AutoCloseable {
                 return true;
             });
         }
+    }
+
+    /** What {@link #leaveToArchive} was last given. */
+    public long leftToArchive() {
+        return archivedSeq;
     }
 
     /** The archived IDs that have this one's hash. None shows that an ID which {@link #find} has just lacked is new. */
@@ -300,7 +251,7 @@ public final class DiskHistory implements History, AutoCloseable {
     @Override
     public List<Event> eventsBackFrom(long seq, int limit) {
         inTurn(open -> true).join();
-        return use(open -> open.readBack(seq, limit));
+        return use(open -> open.eventsBackFrom(seq, limit));
     }
 
     /** Saves the history as it is now, with the ledger that goes with it, without making the caller wait. */
@@ -382,16 +333,8 @@ public final class DiskHistory implements History, AutoCloseable {
 
     private <T> T guarded(Access<T> access) {
         try {
-<<<<<<< HEAD
-            return access.on(copy.tables);
-        } catch (RocksDBException | IOException | RuntimeException | Error fault) {
-||||||| constructed merge base
-            return access.on(copy.tables);
-        } catch (RocksDBException | IOException | RuntimeException | OutOfMemoryError fault) {
-=======
             return access.on(copy);
-        } catch (RocksDBException | IOException | RuntimeException | OutOfMemoryError | InternalError fault) {
->>>>>>> 55539368
+        } catch (RocksDBException | IOException | RuntimeException | Error fault) {
             usable = false;
             onFault.accept(fault);
             throw new IllegalStateException("The history has failed.", fault);

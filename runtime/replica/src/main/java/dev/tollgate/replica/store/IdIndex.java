@@ -181,7 +181,7 @@ final class IdIndex implements Closeable {
             discard(parts);
         } catch (DamagedFileException damage) {
             LOG.error("{}. It is not merged until it has been repaired.", damage.getMessage());
-        } catch (IOException | RuntimeException | OutOfMemoryError fault) {
+        } catch (IOException | RuntimeException | Error fault) {
             onFault.accept(fault);
         }
     }

@@ -1,5 +1,7 @@
 package dev.tollgate.replica.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
@@ -61,12 +63,19 @@ final class IdState {
     }
 
     /** {@code event} is the one at the state's seq. */
-    static Decided decided(String id, long state, @Nullable Event event) throws IOException {
-        if (event instanceof Event.Admit admit && admit.id().equals(id)) {
+    static Decided decided(String id, long state, Event event) throws IOException {
+        if (requireDecision(id, state, event) instanceof Event.Admit admit) {
             return new Decided(admit.query(), admit.decision(), ending(state));
         }
-        if (event instanceof Event.Reject reject && reject.id().equals(id)) {
-            return new Decided(reject.query(), reject.decision(), null);
+        Event.Reject reject = (Event.Reject) event;
+        return new Decided(reject.query(), reject.decision(), null);
+    }
+
+    /** Returns the event at the state's seq, if it decides that ID. */
+    static Event requireDecision(String id, long state, @Nullable Event event) throws IOException {
+        if ((event instanceof Event.Admit admit && admit.id().equals(id))
+                || (event instanceof Event.Reject reject && reject.id().equals(id))) {
+            return requireNonNull(event);
         }
         throw new IOException("The index has event " + seq(state) + " for " + id + ", which is not its decision.");
     }

@@ -36,7 +36,7 @@ public final class Inspection {
 
     /** Call it with the fault that ends a replica. A bad block may be read at each start, before the scrub can repair it. */
     public static void noteFault(DataFolder data, Throwable fault) {
-        if (fault instanceof RocksDBException read && HistoryCheck.isDamage(read)) {
+        if (fault instanceof DamagedFileException || (fault instanceof RocksDBException read && HistoryCheck.isDamage(read))) {
             try {
                 Files.write(data.badBlockMark(), new byte[0]);
             } catch (IOException unnoted) {
@@ -56,22 +56,11 @@ public final class Inspection {
             throws IOException {
         EventTables.loadLibrary(data.scratch());
         Inspection inspection = new Inspection(data, seal);
-<<<<<<< HEAD
         Position checkpoint = inspection.soundCheckpoint(check);
         inspection.checkLog(checkpoint.index());
         inspection.checkEnd(checkpoint.index());
         new TermFile(data)
                 .restore(Math.max(checkpoint.term(), inspection.lastLogged().term()));
-||||||| constructed merge base
-        long checkpointIndex = inspection.soundCheckpoint().index();
-        inspection.checkLog(checkpointIndex);
-        inspection.checkEnd(checkpointIndex);
-=======
-        long checkpointIndex = inspection.soundCheckpoint().index();
-        Files.deleteIfExists(data.fullCheckMark());
-        inspection.checkLog(checkpointIndex);
-        inspection.checkEnd(checkpointIndex);
->>>>>>> 55539368
         if (Files.exists(data.log())) {
             // Ratis counts all that it finds as synced, though a killed process may have left it in the page cache.
             Folders.syncAll(data.log());
@@ -82,17 +71,7 @@ public final class Inspection {
     private Position soundCheckpoint(CheckedConsumer<Checkpoint, IOException> check) throws IOException {
         for (Path folder : new Checkpoints(data).foldersNewestFirst()) {
             try {
-<<<<<<< HEAD
                 check.accept(Checkpoint.at(folder));
-||||||| constructed merge base
-                Checkpoint.at(folder).verifyForOpening();
-=======
-                if (Files.exists(data.fullCheckMark())) {
-                    Checkpoint.at(folder).verify();
-                } else {
-                    Checkpoint.at(folder).verifyForOpening();
-                }
->>>>>>> 55539368
                 return Checkpoint.position(folder);
             } catch (DamagedFileException | NoSuchFileException fault) {
                 keepHistoryIn(setAside(List.of(folder), fault.toString()));

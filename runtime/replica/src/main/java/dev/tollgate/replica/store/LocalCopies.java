@@ -33,7 +33,7 @@ public final class LocalCopies {
     /** Deletes those that no live lease needs. Throws at the first that the archive cannot be made to hold. */
     public void dropUnneeded(DiskHistory history, LogStanding log) throws IOException {
         for (LocalSegment segment : history.inSegments(SegmentStore::unneeded, List.<LocalSegment>of())) {
-            if (segment.listed().lastSeq() <= log.archivedSeq()) {
+            if (segment.listed().lastSeq() <= log.securableSeq()) {
                 secure(segment, log);
                 history.inSegments(segments -> segments.drop(segment), false);
             }
@@ -47,7 +47,7 @@ public final class LocalCopies {
                 .map(ArchivedSegment::file)
                 .collect(Collectors.toSet());
         for (LocalSegment segment : history.inSegments(SegmentStore::sealed, List.<LocalSegment>of())) {
-            if (segment.listed().lastSeq() <= log.archivedSeq() && !listed.contains(segment.listed())) {
+            if (segment.listed().lastSeq() <= log.securableSeq() && !listed.contains(segment.listed())) {
                 secure(segment, log);
             }
         }
@@ -62,10 +62,13 @@ public final class LocalCopies {
         HistoryFile file = segment.listed();
         CellArchive archive = archiveOf(log).branchWith(file.lastSeq());
         Uploads uploads = new Uploads(store, archive, Files.createDirectories(scratch));
+        List<ArchivedSegment> objects = archive.list(CellArchive.SEGMENTS + ArchivedSegment.stem(file));
+        if (objects.isEmpty()) {
+            uploads.requireSameEvents(segment, archive.list(CellArchive.SEGMENTS));
+        }
         if (!hasIndex(archive, file)) {
             uploads.putIndexOf(segment);
         }
-        List<ArchivedSegment> objects = archive.list(CellArchive.SEGMENTS + ArchivedSegment.stem(file));
         if (objects.isEmpty()) {
             uploads.put(CellArchive.SEGMENTS, segment, log.applied());
             LOG.warn("The archive lacked {}, which has been uploaded again.", file.name());

@@ -67,15 +67,26 @@ public final class RestoredHistory implements Closeable {
 
     /** Null only if the ID is surely not there. The index must be whole. */
     public @Nullable Decided find(String id) throws IOException {
+        long state = stateOf(id);
+        return state == IdState.UNKNOWN ? null : IdState.decided(id, state, decisionOf(id, state));
+    }
+
+    /** Null only if the ID was surely not admitted. The index must be whole. */
+    public Event.@Nullable Admit admission(String id) throws IOException {
+        long state = stateOf(id);
+        return state != IdState.UNKNOWN && decisionOf(id, state) instanceof Event.Admit admit ? admit : null;
+    }
+
+    private long stateOf(String id) throws IOException {
         if (unindexedEvents() > 0) {
             throw new IOException(
                     "its IDs are being copied, with %,d of %,d events to go".formatted(unindexedEvents(), lastSeq));
         }
-        long state = index.get(id);
-        if (state == IdState.UNKNOWN) {
-            return null;
-        }
-        return IdState.decided(id, state, events(IdState.seq(state) - 1, 1).get(0));
+        return index.get(id);
+    }
+
+    private Event decisionOf(String id, long state) throws IOException {
+        return IdState.requireDecision(id, state, events(IdState.seq(state) - 1, 1).get(0));
     }
 
     /** A page may end early, so only an empty one marks the end. */

@@ -178,12 +178,35 @@ final class SegmentStore implements Closeable {
     /** Null if the ID has just been left to the archive. */
     @Nullable
     Decided decided(String id, long state) throws IOException {
+        Event decision = decisionOf(id, state);
+        return decision == null ? null : IdState.decided(id, state, decision);
+    }
+
+    /** The event that admits or rejects it. Null if the ID has just been left to the archive. */
+    @Nullable
+    Event decisionOf(String id, long state) throws IOException {
         List<Event> found = new ArrayList<>();
         read(IdState.seq(state), event -> !found.add(event));
         if (found.isEmpty() && IdState.seq(state) <= trimmedSeq()) {
             return null;
         }
-        return IdState.decided(id, state, found.isEmpty() ? null : found.get(0));
+        return IdState.requireDecision(id, state, found.isEmpty() ? null : found.get(0));
+    }
+
+    /** Gives the events from that one back to the one after {@code afterSeq}, while the reader wants more. */
+    void readBack(long fromSeq, long afterSeq, Predicate<Event> reader) throws IOException {
+        for (long next = fromSeq; next > afterSeq; ) {
+            List<EventBlock> blocks = blocksFrom(next);
+            if (blocks.isEmpty()) {
+                throw new IOException("Only the archive has event " + next + ".");
+            }
+            EventBlock block = blocks.get(0);
+            for (List<Event> events = block.events(); next >= block.firstSeq(); next--) {
+                if (!reader.test(events.get((int) (next - block.firstSeq())))) {
+                    return;
+                }
+            }
+        }
     }
 
     /** Gives the events from that one on, while the reader wants more, and until one is only in the archive. */

@@ -1,11 +1,7 @@
 package dev.tollgate.replica.store;
 
-<<<<<<< HEAD
 import dev.tollgate.transport.Errors;
-||||||| constructed merge base
-=======
 import java.util.concurrent.ExecutorService;
->>>>>>> 55539368
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 

@@ -50,7 +50,7 @@ final class Trimmer implements Closeable {
         } catch (DamagedFileException damage) {
             LOG.error("{}. Archived segments stay here until it has been repaired.", damage.getMessage());
             thread.shutdown();
-        } catch (IOException | RuntimeException | OutOfMemoryError | InternalError fault) {
+        } catch (IOException | RuntimeException | Error fault) {
             thread.shutdown();
             onFault.accept(fault);
         }

@@ -1,5 +1,8 @@
 package dev.tollgate.replica.store;
 
+import dev.tollgate.model.Event;
+import java.util.ArrayList;
+import java.util.List;
 import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.objects.Payload;
@@ -16,6 +19,54 @@ record Uploads(ObjectStore store, CellArchive archive, Path scratch) {
         return new ArchivedSegment(put(key, segment.path(), segment.listed()), segment.listed(), committed);
     }
 
+    /**
+     * Throws if one of those objects has other events under the segment's numbers. A reader takes any object that has the
+     * number, so with both in the archive an answer could change. Equal events may be cut into other segments.
+     */
+    void requireSameEvents(LocalSegment segment, List<ArchivedSegment> archived) throws IOException {
+        HistoryFile file = segment.listed();
+        for (ArchivedSegment other : archived) {
+            long firstSeq = Math.max(file.firstSeq(), other.firstSeq());
+            long lastSeq = Math.min(file.lastSeq(), other.lastSeq());
+            long differing = firstSeq > lastSeq || other.file().equals(file) ? 0 : firstDifference(segment, other, firstSeq, lastSeq);
+            if (differing > 0) {
+                throw new IOException(other.object().key() + " has another event " + differing
+                        + " than this cell. If a copy of the cell wrote it, delete it");
+            }
+        }
+    }
+
+    /** Zero if there is none, as far as the object can be read. One that is damaged gives no answers. */
+    private long firstDifference(LocalSegment segment, ArchivedSegment other, long firstSeq, long lastSeq) throws IOException {
+        SegmentReader own = readerOf(segment);
+        for (long next = firstSeq; next <= lastSeq; ) {
+            List<Event> ours = eventsFrom(own, next);
+            List<Event> theirs;
+            try {
+                theirs = eventsFrom(archive.readerOf(other), next);
+            } catch (DamagedFileException damage) {
+                return 0;
+            }
+            for (int at = 0; at < Math.min(ours.size(), theirs.size()); at++, next++) {
+                if (!ours.get(at).equals(theirs.get(at))) {
+                    return next;
+                }
+            }
+        }
+        return 0;
+    }
+
+    /** That one, and a few after it. */
+    private static List<Event> eventsFrom(SegmentReader reader, long seq) throws IOException {
+        List<Event> events = new ArrayList<>();
+        reader.blocksFrom(seq).forEach(block -> block.read(seq, events::add));
+        return events;
+    }
+
+    private SegmentReader readerOf(LocalSegment segment) throws IOException {
+        return SegmentReader.sealed(new SegmentBytes.OnDisk(segment.path()), archive.owner(), segment.listed());
+    }
+
     void putIndexOf(LocalSegment segment) throws IOException {
         IdRun ids = indexOf(segment);
         try (ids) {
@@ -27,8 +78,7 @@ record Uploads(ObjectStore store, CellArchive archive, Path scratch) {
 
     /** It also shows that every event can be decoded, while other replicas still have their copies. */
     private IdRun indexOf(LocalSegment segment) throws IOException {
-        SegmentReader reader =
-                SegmentReader.sealed(new SegmentBytes.OnDisk(segment.path()), archive.owner(), segment.listed());
+        SegmentReader reader = readerOf(segment);
         IdTable ids = new IdTable();
         for (long next = reader.firstSeq(); next <= reader.lastSeq(); ) {
             for (EventBlock block : reader.blocksFrom(next)) {

@@ -80,7 +80,7 @@ final class WorkingCopy implements Closeable {
             try {
                 open = new EventTables(Files.createDirectories(tablesFolder()));
             } catch (RocksDBException fault) {
-                throw new IOException(fault.getMessage(), fault);
+                throw HistoryCheck.explained(tablesFolder(), fault);
             }
             tables = open;
         }
@@ -187,6 +187,19 @@ final class WorkingCopy implements Closeable {
         return decided == null || ending == null ? decided : new Decided(decided.query(), decided.decision(), ending);
     }
 
+    Optional<Event.Admit> admission(String id) throws IOException, RocksDBException {
+        return read(old -> {
+            long state = stateOf(id);
+            if (old != null && IdState.seq(state) <= tablesLastSeq) {
+                return Optional.ofNullable(old.admission(id));
+            }
+            return state == IdState.UNKNOWN
+                    ? Optional.empty()
+                    : Optional.ofNullable(requireNonNull(segments).decisionOf(id, state))
+                            .map(event -> event instanceof Event.Admit admit ? admit : null);
+        });
+    }
+
     /** By the indexes alone. */
     Optional<Outcome.Settled> peek(String id) throws IOException, RocksDBException {
         return read(old -> {
@@ -216,6 +229,24 @@ final class WorkingCopy implements Closeable {
             EventPage page = new EventPage(limit);
             if (store != null && last < store.lastSeq() && limit > 0) {
                 store.read(last + 1, page);
+            }
+            return page.events;
+        });
+    }
+
+    /**
+     * The ledger takes an empty page for the start of the history, and would part from those that have the events. So this
+     * throws instead. Nothing is left to the archive while a ledger still reads back.
+     */
+    List<Event> eventsBackFrom(long seq, int limit) throws IOException, RocksDBException {
+        return read(old -> {
+            if (old != null && seq <= tablesLastSeq) {
+                return old.readBack(seq, limit);
+            }
+            SegmentStore store = segments;
+            EventPage page = new EventPage(limit);
+            if (store != null && seq > 0 && limit > 0) {
+                store.readBack(Math.min(seq, store.lastSeq()), old == null ? 0 : tablesLastSeq, page);
             }
             return page.events;
         });
