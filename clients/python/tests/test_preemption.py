@@ -6,7 +6,7 @@ import pytest
 from test_speeds import speed
 from virtual import BUSY, PLACEMENT, Answer, World, usual
 
-from tollgate import Client, Preempted, Query
+from tollgate import Client, Preempted, Query, Reservation, _cover
 
 QUERY: Query = {"id": "q", "duration_s": 60, "preemptible": True, "inputs": []}
 RIGID = {**PLACEMENT, "floor": 0, "preemptible": {"rank": 1, "can_slow": False}}
@@ -39,6 +39,23 @@ def test_a_stop_is_told_in_time_and_cancels_the_query(world: World, later: Answe
     with pytest.raises(Preempted, match=why), client.reserve(QUERY, on_lost=lambda _: told_at.append(world.now)):
         world.sleep(5)
     assert told_at[0] - began < by_s
+    assert world.node.endings == ["cancel q"]
+
+
+def test_a_stand_ins_renewals_do_not_outlast_the_grant(world: World) -> None:
+    answers = iter([speed("q", 1)])
+    client = holder(world, lambda _: next(answers, BUSY))
+
+    def outstay(reservation: Reservation) -> None:
+        cover = reservation._promise._cover
+        assert cover
+        cover.stand_in_has(world.now + 600, cover.times[_cover.HOLDERS_TURN])
+        assert reservation.remaining_s <= 2
+        world.sleep(2.01)
+        assert not reservation.may_run
+
+    with pytest.raises(Preempted, match="confirmed"), client.reserve(QUERY) as reservation:
+        outstay(reservation)
     assert world.node.endings == ["cancel q"]
 
 

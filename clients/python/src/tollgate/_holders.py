@@ -8,16 +8,8 @@ from dataclasses import dataclass
 from functools import partial
 from typing import NamedTuple
 
-<<<<<<< HEAD
 from . import _clock, _cover, _exits
-from ._calls import HOLDER_LABEL, Answer, Calls, path_of
-||||||| constructed merge base
-from . import _clock, _exits
-from ._calls import HOLDER_LABEL, Answer, Calls, path_of
-=======
-from . import _clock, _exits
 from ._calls import HOLDER_LABEL, Answer, Calls, longest_wait_s, path_of
->>>>>>> 55539368
 from ._nodes import encode
 from .errors import Conflict, NotAdmitted, Refused, TollgateError, Unavailable
 from .model import Query
@@ -46,20 +38,10 @@ class _Unanswered:
 
 
 class Holders:
-<<<<<<< HEAD
-    def __init__(self, calls: Calls, *, stand_in: bool) -> None:
-||||||| constructed merge base
-    def __init__(self, calls: Calls) -> None:
-=======
-    def __init__(self, calls: Calls, *, follow_speeds: bool) -> None:
->>>>>>> 55539368
+    def __init__(self, calls: Calls, *, stand_in: bool, follow_speeds: bool) -> None:
         self.calls = calls
-<<<<<<< HEAD
         self.stand_in = stand_in
-||||||| constructed merge base
-=======
         self._follow_speeds = follow_speeds
->>>>>>> 55539368
         # By process and ID, so that a repeat is the same holder, and a forked child's is not.
         self._unanswered: dict[tuple[int, str], _Unanswered] = {}
 
@@ -68,15 +50,11 @@ class Holders:
         query_id = query.get("id", "")
         path_of(query_id)
         encode(query)
-<<<<<<< HEAD
         self._require_stand_in()
-||||||| constructed merge base
-=======
         submitted_at = _clock.now()
         if not self._follow_speeds and _may_be_slowed(query):
             # The program would run at full speed on part of a reservation.
             query = {**query, "can_slow": False}
->>>>>>> 55539368
         labels = dict(query.get("labels") or {})
         given = labels.pop(HOLDER_LABEL, None)
         holder = self._name_for(query_id, resumed_as or given)

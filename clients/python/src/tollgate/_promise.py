@@ -1,5 +1,6 @@
 """Until when a lease may be relied on, in memory that forked children share with the process that renews it."""
 
+import math
 import mmap
 from typing import Any
 
@@ -8,6 +9,8 @@ from ._cover import HOLDER_REPLACES, Cover, cover
 
 TOO_LATE = "The lease could not be renewed in time."
 RESUMED = "Another holder has resumed the query."
+UNCONFIRMED = "The query was preempted: its spare capacity could not be confirmed in time."
+TIMES_BYTES = 16
 LONGEST_REASON = 200
 
 
@@ -17,30 +20,45 @@ def why_lost(state: str | None) -> str:
 
 class Promise:
     def __init__(self) -> None:
-        self._memory = mmap.mmap(-1, 8 + LONGEST_REASON)
-        # One aligned word, so that no reader sees half of a write.
-        self._until = memoryview(self._memory)[:8].cast("d")
+        self._memory = mmap.mmap(-1, TIMES_BYTES + LONGEST_REASON)
+        # Each is one aligned word, so that no reader sees half of a write.
+        self._times = memoryview(self._memory)[:TIMES_BYTES].cast("d")
         self._cover: Cover | None = None
+        self.granted_until = math.inf
 
     @property
     def until(self) -> float:
-        own, cover = self._until[0], self._cover
+        """A stand-in renews only the lease, so its renewals never let rigid work run past its grant."""
+        return min(self.lease_until, self.granted_until)
+
+    @property
+    def lease_until(self) -> float:
+        own, cover = self._times[0], self._cover
         if cover and cover.lost_state:
             return min(own, cover.until)
         return max(own, cover.until) if own and cover else own
 
-    @until.setter
-    def until(self, time: float) -> None:
-        self._until[0] = time
+    @lease_until.setter
+    def lease_until(self, time: float) -> None:
+        self._times[0] = time
         if self._cover:
             self._cover.holder_has(time)
+
+    @property
+    def granted_until(self) -> float:
+        """When the spare capacity of rigid work ends. Other work needs none."""
+        return self._times[1]
+
+    @granted_until.setter
+    def granted_until(self, time: float) -> None:
+        self._times[1] = time
 
     def call_stand_in(self, order: dict[str, Any]) -> None:
         """The stand-in's renewals count too. It lets go of the lease that it covered before."""
         if self._cover:
             self._cover.give(order)
         else:
-            self._cover = cover(order, self.until)
+            self._cover = cover(order, self.lease_until)
 
     def tell_replacing(self, replacing: bool) -> None:
         if cover := self._cover:
@@ -52,11 +70,14 @@ class Promise:
 
     @property
     def why_over(self) -> str:
+        if told := self._memory[TIMES_BYTES:].rstrip(b"\0"):
+            return told.decode(errors="replace")
+        if self.granted_until < self.lease_until:
+            return UNCONFIRMED
         cover = self._cover
-        state = cover.lost_state if cover else None
-        return self._memory[8:].rstrip(b"\0").decode(errors="replace") or (why_lost(state) if state else TOO_LATE)
+        return why_lost(cover.lost_state) if cover and cover.lost_state else TOO_LATE
 
     def end(self, why: str) -> None:
-        self._memory[8:] = why.encode()[:LONGEST_REASON].ljust(LONGEST_REASON, b"\0")
-        self.until = 0.0
+        self._memory[TIMES_BYTES:] = why.encode()[:LONGEST_REASON].ljust(LONGEST_REASON, b"\0")
+        self.lease_until = 0.0
         self._cover = None

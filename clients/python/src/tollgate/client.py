@@ -21,16 +21,10 @@ HOME_KEPT_S = 2
 class Client:
     """Any thread or forked child may use it. A call is retried under the same ID, at any node, for `patience_s`.
 
-<<<<<<< HEAD
-    `token_file` and `ca_file` are read again as they change. With `stand_in`, a second process renews the leases while
-    a call keeps the interpreter's lock.
-||||||| constructed merge base
-    `token_file` and `ca_file` are read again as they change.
-=======
     `token_file` and `ca_file` are read again as they change. `follow_speeds` says that the program keeps its work to
     `Reservation.speed`. Without it, every query reserves in full. With it, more of them end on time. It is off since a
     program that ignores speeds would use cores that are not its own. See journal/holders-and-speeds.md.
->>>>>>> 55539368
+    With `stand_in`, a second process renews the leases while a call keeps the interpreter's lock.
     """
 
     def __init__(
@@ -41,22 +35,12 @@ class Client:
         token_file: str | os.PathLike[str] | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         patience_s: float = 60,
-<<<<<<< HEAD
         stand_in: bool = True,
-||||||| constructed merge base
-=======
         follow_speeds: bool = False,
->>>>>>> 55539368
     ) -> None:
         self._nodes = Nodes([urls] if isinstance(urls, str) else urls, Credentials(token, token_file, ca_file))
         self._calls = Calls(self._nodes, patience_s)
-<<<<<<< HEAD
-        self._holders = Holders(self._calls, stand_in=stand_in)
-||||||| constructed merge base
-        self._holders = Holders(self._calls)
-=======
-        self._holders = Holders(self._calls, follow_speeds=follow_speeds)
->>>>>>> 55539368
+        self._holders = Holders(self._calls, stand_in=stand_in, follow_speeds=follow_speeds)
         self._homes: dict[str, tuple[float, str]] = {}
         _exits.catch_sigterm()
 

@@ -10,35 +10,18 @@ from functools import partial
 from . import _clock
 from ._calls import Grant
 from ._holders import LEAST_GAP_S, Held, Holders
-<<<<<<< HEAD
-from ._promise import RESUMED, Promise, why_lost
-from .errors import LeaseLost, NotAdmitted, Refused, TollgateError
-from .model import Actual, Query, Record
-||||||| constructed merge base
-from ._promise import TOO_LATE, Promise
-from .errors import LeaseLost, NotAdmitted, Refused, TollgateError
-from .model import Actual, Query, Record
-=======
-from ._promise import TOO_LATE, Promise
+from ._promise import RESUMED, UNCONFIRMED, Promise, why_lost
 from ._throttle import SLACK_S, Throttle
 from .errors import GaveUp, LeaseLost, NotAdmitted, Preempted, Refused, TollgateError
 from .model import Actual, Query, Record, Speed
->>>>>>> 55539368
 
 ENDED = "The reservation's block has ended."
-<<<<<<< HEAD
-||||||| constructed merge base
-RESUMED = "Another holder has resumed the query."
-=======
-RESUMED = "Another holder has resumed the query."
 HOPELESS = "The query gave up: it had only spare capacity, and too little to finish by its deadline."
-UNCONFIRMED = "The query was preempted: its spare capacity could not be confirmed in time."
 NEVER_STARTED = "The query was preempted before it started: other work took the spare capacity."
 # A rigid query is admitted only if there seems to be spare for it. If none comes, another got there first.
 LONGEST_START_S = 30
 # The sites give a rigid replacement the old query's spare only after its holder has left that. It may run meanwhile.
 TAKEOVER_S = 2.0
->>>>>>> 55539368
 CHILD_POLL_S = 0.1
 SPEED_PERIOD_S = 0.5
 SPEED_PATIENCE_S = 2.0
@@ -99,9 +82,7 @@ class Reservation:
         """Raises `LeaseLost` if the work must stop. Call it between steps."""
         if not self.may_run:
             why = self._promise.why_over
-            if why == TOO_LATE and self._granted_until < self._promised_until:
-                raise Preempted(UNCONFIRMED)
-            if self._preempted:
+            if self._preempted or why == UNCONFIRMED:
                 raise Preempted(why)
             raise GaveUp(why) if why == HOPELESS else LeaseLost(why)
 
@@ -127,15 +108,9 @@ class Reservation:
             with self._changed:
                 self._lose_if_late()
                 self._take(held)
-<<<<<<< HEAD
+                self._promise.granted_until = _clock.now() + TAKEOVER_S if self.placement.rigid else math.inf
                 self._call_stand_in()
-||||||| constructed merge base
-=======
-                if self.placement.rigid:
-                    self._granted_until = _clock.now() + TAKEOVER_S
-                    self._publish_promise()
                 self._follow_speeds()
->>>>>>> 55539368
         except NotAdmitted as refusal:
             if refusal.record.reason == "not_held":
                 with self._changed:
@@ -231,32 +206,16 @@ class Reservation:
         self._holder = held.holder
         self._resumed_as = record.resumed_by
         self._released = False
-<<<<<<< HEAD
-||||||| constructed merge base
-        self._promised_until = held.answer.promised_until
-=======
-        self._promised_until = held.answer.promised_until
         # Only rigid work starts, and has a grant that ends it.
         self._started = False
-        self._granted_until = math.inf
-        self._publish_promise()
-
-    def _publish_promise(self) -> None:
->>>>>>> 55539368
         if not self._over:
-<<<<<<< HEAD
-            self._promise.until = held.answer.promised_until
+            self._promise.lease_until = held.answer.promised_until
 
     def _call_stand_in(self) -> None:
         with self._changed:
             if self._holders.stand_in and not self._over:
                 order = {"id": self.id, "holder": self._holder, "nodes": self._calls.nodes.settings}
                 self._promise.call_stand_in(order)
-||||||| constructed merge base
-            self._promise.until = self._promised_until
-=======
-            self._promise.until = min(self._promised_until, self._granted_until)
->>>>>>> 55539368
 
     def _start(self, action: Callable[[], None]) -> None:
         threading.Thread(target=action, name=f"tollgate {self.id}", daemon=True).start()
@@ -265,12 +224,12 @@ class Reservation:
         while True:
             with self._changed:
                 # Two thirds of the promise are left for retries.
-                self._renew_at = _clock.now() + max(LEAST_GAP_S, (self._promised_until - _clock.now()) / 3)
+                self._renew_at = _clock.now() + max(LEAST_GAP_S, (self._promise.lease_until - _clock.now()) / 3)
                 while not self._over and _clock.now() < self._renew_at:
                     _clock.wait(self._changed, self._renew_at)
                 if not self.may_run:
                     return
-                query_id, deadline = self.id, self._promise.until
+                query_id, deadline = self.id, self._promise.lease_until
             try:
                 answer = self._calls.renew(query_id, deadline)
             except TollgateError as fault:
@@ -290,14 +249,7 @@ class Reservation:
         elif record.resumed_by not in (None, self._holder):
             self._lose(RESUMED)
         elif not self._over:
-<<<<<<< HEAD
-            self._promise.until = max(self._promise.until, promised_until)
-||||||| constructed merge base
-            self._promise.until = self._promised_until = max(self._promised_until, promised_until)
-=======
-            self._promised_until = max(self._promised_until, promised_until)
-            self._publish_promise()
->>>>>>> 55539368
+            self._promise.lease_until = max(self._promise.lease_until, promised_until)
             self.down = record.down
 
     def _follow_speeds(self) -> None:
@@ -340,8 +292,7 @@ class Reservation:
                 self._preempt(grant.why_stopped or UNCONFIRMED)
         elif grant.until > _clock.now():
             self._started = True
-            self._granted_until = grant.until
-            self._publish_promise()
+            self._promise.granted_until = grant.until
 
     def _tell_speeds(self, listener: Callable[[Speed], None]) -> None:
         """A request can be stuck for longer than a speed holds, so this has a thread of its own."""
@@ -372,20 +323,8 @@ class Reservation:
         lost.set()
 
     def _lose_if_late(self) -> None:
-<<<<<<< HEAD
         if not self.may_run:
             self._lose(self._promise.why_over)
-||||||| constructed merge base
-        if not self.may_run:
-            self._lose(TOO_LATE)
-=======
-        if self.may_run:
-            return
-        if self._granted_until < self._promised_until:
-            self._preempt(UNCONFIRMED)
-        else:
-            self._lose(TOO_LATE)
->>>>>>> 55539368
 
     def _preempt(self, why: str) -> None:
         self._preempted |= not self._over

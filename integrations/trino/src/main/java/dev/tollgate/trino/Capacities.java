@@ -10,10 +10,12 @@ import dev.tollgate.model.Topology;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The size of each site and directed link, in millicores or kbit/s, and the longest lease of each listed tenant. */
-record Capacities(Map<String, Long> byName, Map<String, Double> longestLeasesS) {
+/** The size of each site and directed link, in millicores or kbit/s, and the rules that bind each listed tenant. */
+record Capacities(Map<String, Long> byName, Map<String, TenantLimit> rules) {
     static Capacities of(Topology topology) {
         Map<String, Long> byName = new HashMap<>();
         topology.sites().forEach(site -> byName.put(site.name(), site.millicores()));
@@ -21,17 +23,24 @@ record Capacities(Map<String, Long> byName, Map<String, Double> longestLeasesS) 
             byName.put(link.a() + ">" + link.b(), link.kbps());
             byName.put(link.b() + ">" + link.a(), link.kbps());
         });
-        Map<String, Double> longestLeasesS = new HashMap<>();
+        Map<String, TenantLimit> rules = new HashMap<>();
         TenantTree tree = new TenantTree(topology);
-        topology.tenants()
-                .forEach(tenant -> longestLeasesS.put(
-                        tenant.name(),
-                        requireNonNullElse(tree.of(tenant.name()).rules().maxLeaseS(), Query.MAX_LEASE_S)));
-        return new Capacities(byName, longestLeasesS);
+        topology.tenants().forEach(tenant -> rules.put(tenant.name(), tree.of(tenant.name()).rules()));
+        return new Capacities(byName, rules);
     }
 
     double longestLeaseS(String tenant) {
-        return longestLeasesS.getOrDefault(tenant, longestLeasesS.getOrDefault(TenantLimit.OTHERS, Query.MAX_LEASE_S));
+        return limit(tenant, TenantLimit::maxLeaseS);
+    }
+
+    /** How long after its admission a lease ends, however it is renewed. */
+    double longestRunS(String tenant) {
+        return limit(tenant, TenantLimit::maxRunS);
+    }
+
+    private double limit(String tenant, Function<TenantLimit, @Nullable Double> field) {
+        TenantLimit own = rules.getOrDefault(tenant, rules.get(TenantLimit.OTHERS));
+        return requireNonNullElse(own == null ? null : field.apply(own), Query.MAX_LEASE_S);
     }
 
     /** The largest share that so many cores would be of one of those sites. */

@@ -13,6 +13,7 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.sizing.Sizes;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -93,12 +94,8 @@ final class Router {
             String transaction,
             SessionProperties session,
             Map<String, String> headers,
-<<<<<<< HEAD
             Deadlines.Budget patience,
-||||||| constructed merge base
-=======
             boolean preemptible,
->>>>>>> 55539368
             CompletableFuture<?> hungUp) {
         /** The same for the same statement from the same sender. */
         String ticket() {
@@ -235,7 +232,6 @@ final class Router {
                 names.allowedAmong(statement.isOfTransaction(transaction) ? forTransactions(sites) : sites, rules);
         StartGate.Sender sender =
                 new StartGate.Sender(request.path("remoteAddr").asText(), statement.user());
-<<<<<<< HEAD
         SessionProperties session = new SessionProperties(requireNonNullElse(headers.get(SESSION), ""));
         Map<String, String> sent = headersFor(statement.user(), headers);
         if (statement.type().matches("(Set|Reset)Session") && session.get(RunLimit.PROPERTY) != null) {
@@ -253,6 +249,7 @@ final class Router {
                 session,
                 sent,
                 deadlines.newBudget(),
+                isTaggedPreemptible(headers.get("X-Trino-Client-Tags")),
                 hungUp);
         return fitness()
                 .enforcingAmong(allowed)
@@ -274,22 +271,6 @@ final class Router {
         headers.put(SESSION, NOT_SIGNED_IN + (post.ofTransaction() ? ".in.transaction=true" : "=true"));
         headers.put(TRACE_TOKEN, NOT_SIGNED_IN);
         return Route.to(site, headers);
-||||||| constructed merge base
-        Post post =
-                new Post(statement, names, rules, sender, transaction, headersFor(statement.user(), headers), hungUp);
-        return fitness().enforcingAmong(allowed).thenCompose(able -> inheritOrEnter(post, able));
-=======
-        Post post = new Post(
-                statement,
-                names,
-                rules,
-                sender,
-                transaction,
-                headersFor(statement.user(), headers),
-                isTaggedPreemptible(headers.apply("X-Trino-Client-Tags")),
-                hungUp);
-        return fitness().enforcingAmong(allowed).thenCompose(able -> inheritOrEnter(post, able));
->>>>>>> 55539368
     }
 
     private static boolean isTaggedPreemptible(@Nullable String tags) {
@@ -380,18 +361,13 @@ final class Router {
         double leaseS = leaseS(post.statement.user(), capacities);
         String id = ids.fresh(leaseS);
         StatementDemand demand = new StatementDemand(config, post.residency.catalog(), learner);
-<<<<<<< HEAD
-        Function<List<String>, Query> at =
-                sites -> demand.query(id, post.statement, post.names, sites).withLeaseS(leaseS);
-        RunLimit limit = new RunLimit(LeaseIds.leaseOf(id), config.startTimeout());
-||||||| constructed merge base
-        Function<List<String>, Query> at =
-                sites -> demand.query(id, post.statement, post.names, sites).withLeaseS(leaseS);
-=======
         Function<List<String>, Query> at = sites -> demand.query(id, post.statement, post.names, sites)
                 .withLeaseS(leaseS)
                 .withPreemptible(post.preemptible);
->>>>>>> 55539368
+        // The lease is never shorter than LEAST_LEASE_S, though the tenant's max_run_s may end it sooner.
+        Duration allowed = Duration.ofSeconds((long) capacities.longestRunS(post.statement.user()));
+        RunLimit limit = new RunLimit(
+                Collections.min(List.of(LeaseIds.leaseOf(id), allowed)), config.startTimeout());
         Duration maxWait = Duration.ofMillis((long) (config.maxWaitS() * 1000));
         double cores = at.apply(able).cores();
         return gate.enter(capacities.share(cores, able), post.sender, post.ticket(), post.transaction, maxWait)
@@ -410,9 +386,9 @@ final class Router {
                         }));
     }
 
-    /** A longer lease than its tenant may have would be rejected. */
+    /** A longer lease than its tenant may have would be rejected, or would end sooner than its ID tells a later router. */
     private double leaseS(String tenant, Capacities capacities) {
-        double allowedS = Math.max(RouterConfig.LEAST_LEASE_S, capacities.longestLeaseS(tenant));
+        double allowedS = Math.max(RouterConfig.LEAST_LEASE_S, Math.min(capacities.longestLeaseS(tenant), capacities.longestRunS(tenant)));
         return Math.min(allowedS, config.leaseS());
     }
 

@@ -15,8 +15,8 @@ record RunLimit(Duration lease, Duration startTimeout) {
         return given != null && given.compareTo(most) <= 0
                 ? null
                 : "Trino's " + PROPERTY + " is " + limit + ", so it could outlive its lease of " + lease.toSeconds()
-                        + " s. Lower that limit (query.max-run-time), or ask the platform team for a lease_s and a"
-                        + " max_lease_s that are "
+                        + " s. Lower that limit (query.max-run-time), or ask the platform team for a lease_s, a"
+                        + " max_lease_s and a max_run_s that are "
                         + startTimeout.multipliedBy(2).toSeconds() + " s above it.";
     }
 }

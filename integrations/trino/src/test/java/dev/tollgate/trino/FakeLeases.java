@@ -5,6 +5,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.QueryList;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,7 +27,7 @@ final class FakeLeases implements RouterLeases {
     final Map<String, Actual> actuals = new HashMap<>();
     final Set<String> renewed = new HashSet<>();
     final Set<String> checked = new HashSet<>();
-    Map<String, Double> longestLeasesS = Map.of();
+    Map<String, TenantLimit> rules = Map.of();
     List<String> down = List.of();
 
     /** Decisions wait for it. */
@@ -91,7 +92,7 @@ final class FakeLeases implements RouterLeases {
     @Override
     public CompletableFuture<Capacities> capacities() {
         return topology.thenApply(
-                go -> new Capacities(Map.of("fra", siteCores * 1000, "iad", siteCores * 1000), longestLeasesS));
+                go -> new Capacities(Map.of("fra", siteCores * 1000, "iad", siteCores * 1000), rules));
     }
 
     CompletableFuture<String> preemptionOf(String id) {

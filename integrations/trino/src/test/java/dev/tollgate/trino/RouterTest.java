@@ -11,6 +11,7 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -101,7 +102,7 @@ class RouterTest {
 
     @Test
     void aLeaseIsNoLongerThanItsTenantMayHave() {
-        bench.leases.longestLeasesS = Map.of("*", 600.0);
+        bench.leases.rules = Map.of("*", TenantLimit.named("*").maxLeaseS(600.0).build());
         bench.route(request("Query", "SELECT 1"));
         assertThat(bench.leases.asked.get(0).leaseS()).isEqualTo(600);
         assertThat(LeaseIds.leaseOf(bench.leases.asked.get(0).id())).hasSeconds(600);

@@ -3,6 +3,7 @@ package dev.tollgate.trino;
 import static dev.tollgate.trino.Bench.request;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.TenantLimit;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -28,13 +29,25 @@ class RunLimitTest {
             String trinos, int leaseS, double maxLeaseS, String session, boolean admitted) {
         bench.fra.maxRunTime = trinos;
         bench.iad.maxRunTime = trinos;
-        bench.leases.longestLeasesS = Map.of("ann", maxLeaseS);
+        bench.leases.rules = Map.of("ann", TenantLimit.named("ann").maxLeaseS(maxLeaseS).build());
         bench.restart("lease_s: " + leaseS);
         Router.Route route = bench.post(
                         request("Query", "SELECT 1"), session == null ? Map.of() : Map.of(Router.SESSION, session))
                 .join();
         assertThat(bench.leases.asked).hasSize(admitted ? 1 : 0);
         assertThat(route.errors()).hasSize(admitted ? 0 : 1).allMatch(why -> why.contains("could outlive its lease"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"4h, 3600, false", "30m, 3600, true", "1s, 5, false"})
+    void norMayItOutliveItsTenantsLongestRun(String trinos, double maxRunS, boolean admitted) {
+        bench.fra.maxRunTime = trinos;
+        bench.iad.maxRunTime = trinos;
+        bench.leases.rules = Map.of("ann", TenantLimit.named("ann").maxRunS(maxRunS).build());
+        bench.restart("lease_s: 15300");
+        Router.Route route = bench.route(request("Query", "SELECT 1"));
+        assertThat(bench.leases.asked).hasSize(admitted ? 1 : 0).allMatch(query -> query.leaseS() == maxRunS);
+        assertThat(route.errors()).hasSize(admitted ? 0 : 1).allMatch(why -> why.contains("max_run_s"));
     }
 
     @Test

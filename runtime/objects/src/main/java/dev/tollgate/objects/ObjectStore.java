@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  * The objects under one prefix of a bucket, or in one folder. A key is a path such as {@code a/b.seg}, with no empty,
  * {@code .} or {@code ..} part.
  *
- * <p>Calls block, and any thread may make them. None is tried twice, since the second try of a conditional write would
- * take the first for another writer's.
+ * <p>Calls block, and any thread may make them. No write is tried twice, since the second try of a conditional write
+ * would take the first for another writer's. Other calls to a bucket are tried again within their timeout.
  */
 public interface ObjectStore extends AutoCloseable {
     Duration TIMEOUT = Duration.ofSeconds(30);

@@ -17,6 +17,8 @@ import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.SdkHttpClient;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -32,32 +34,49 @@ final class S3Store implements ObjectStore {
     /** As many as a relay has reads. They are opened on demand. */
     private static final int CONNECTIONS = 2048;
 
+    /** Amazon answers some sound requests with 500 or 503, and expects them again. */
+    private static final int ATTEMPTS = 4;
+
     private static final long SLOWEST_UPLOAD_BYTES_PER_SECOND = 1 << 20;
 
     private final S3Address address;
     private final Duration timeout;
+    private final SdkHttpClient http;
     private final S3Client client;
+
+    /** It never retries, since the second try of a conditional write would take the first for another writer's. */
+    private final S3Client writer;
 
     S3Store(S3Address address, CredentialsFile credentials, Duration timeout) {
         this.address = address;
         this.timeout = timeout;
-        client = S3Client.builder()
+        http = Apache5HttpClient.builder()
+                .maxConnections(CONNECTIONS)
+                .connectionTimeout(timeout)
+                .socketTimeout(timeout)
+                .build();
+        client = newClient(credentials, AwsRetryStrategy.standardRetryStrategy().toBuilder().maxAttempts(ATTEMPTS).build());
+        writer = newClient(credentials, AwsRetryStrategy.doNotRetry());
+    }
+
+    private S3Client newClient(CredentialsFile credentials, RetryStrategy retries) {
+        return S3Client.builder()
                 .endpointOverride(address.endpoint())
                 .region(Region.of(address.region()))
                 .credentialsProvider(credentials)
                 // Otherwise the environment could choose the mode that asks a metadata address.
                 .defaultsMode(DefaultsMode.STANDARD)
+                // The environment could also ask for these, which the SDK refuses beside a given endpoint.
+                .fipsEnabled(false)
+                .dualstackEnabled(false)
                 .forcePathStyle(true)
                 // Not every maker's store understands chunks with trailing checksums.
                 .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
                 .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                 .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                .httpClientBuilder(Apache5HttpClient.builder()
-                        .maxConnections(CONNECTIONS)
-                        .connectionTimeout(timeout)
-                        .socketTimeout(timeout))
+                .httpClient(http)
                 .overrideConfiguration(all -> all.apiCallTimeout(timeout)
-                        .retryStrategy(AwsRetryStrategy.doNotRetry())
+                        .retryStrategy(retries)
                         .defaultProfileFile(ProfileFile.aggregator().build()))
                 .build();
     }
@@ -88,7 +107,7 @@ final class S3Store implements ObjectStore {
             RequestBody body = RequestBody.fromContentProvider(
                     () -> open(payload, opened), payload.length, "application/octet-stream");
             return version(
-                    call(key, () -> client.putObject(request.build(), body)).eTag());
+                    call(key, () -> writer.putObject(request.build(), body)).eTag());
         } finally {
             opened.forEach(stream -> IoUtils.closeQuietlyV2(stream, null));
         }
@@ -166,9 +185,19 @@ final class S3Store implements ObjectStore {
 
     @Override
     public Page list(String prefix, @Nullable String page, int limit) throws StoreException {
-        // SeaweedFS 4.18 drops keys from the later pages of a prefix that ends inside a name, so whole folders are
-        // listed.
-        String inBucket = address.prefix() + Keys.checkedPrefix(prefix).substring(0, prefix.lastIndexOf('/') + 1);
+        String folder = Keys.checkedPrefix(prefix).substring(0, prefix.lastIndexOf('/') + 1);
+        if (page == null && !folder.equals(prefix)) {
+            Page only = listUnder(prefix, prefix, null, limit);
+            if (only.next() == null) {
+                return only;
+            }
+        }
+        // SeaweedFS 4.18 drops keys from the later pages of a prefix that ends inside a name, so those come from the folder's.
+        return listUnder(folder, prefix, page, limit);
+    }
+
+    private Page listUnder(String asked, String prefix, @Nullable String page, int limit) throws StoreException {
+        String inBucket = address.prefix() + asked;
         ListObjectsV2Response listing = call(
                 prefix,
                 () -> client.listObjectsV2(ask -> ask.bucket(address.bucket())
@@ -197,6 +226,8 @@ final class S3Store implements ObjectStore {
     @Override
     public void close() {
         client.close();
+        writer.close();
+        http.close();
     }
 
     @Override
