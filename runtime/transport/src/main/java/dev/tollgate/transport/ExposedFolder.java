@@ -23,17 +23,9 @@ public record ExposedFolder(
         String path,
         @Nullable List<String> allowedSites,
         @Nullable List<String> tenants,
-<<<<<<< HEAD
-        @Nullable Boolean immutable) {
-    /** How an operator says that a folder is open to all. */
-||||||| constructed merge base
-        @Nullable Boolean immutable) {
-    /** How an operator says that a folder is open to all. A relay's own file then has null. */
-=======
         @Nullable Boolean immutable,
         @Nullable String credentialsFile) {
-    /** How an operator says that a folder is open to all. A relay's own file then has null. */
->>>>>>> 55539368
+    /** How an operator says that a folder is open to all. */
     public static final List<String> ALL_TENANTS = List.of("*");
 
     private static final String BUCKET = "s3://";
@@ -78,10 +70,6 @@ public record ExposedFolder(
 
     public boolean liesInABucket() {
         return path.startsWith(BUCKET);
-    }
-
-    public ExposedFolder openToAll() {
-        return new ExposedFolder(name, site, path, allowedSites, null, immutable, credentialsFile);
     }
 
     public boolean limitsTenants() {
