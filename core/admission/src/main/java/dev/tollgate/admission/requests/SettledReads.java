@@ -10,7 +10,10 @@ import dev.tollgate.model.QueryId;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
-/** Reads the records of settled IDs, from the disk or the archive. It runs on other threads, and touches nothing of the leader's. */
+/**
+ * Reads the records of settled IDs, from the disk or the archive. Such a record shows a release, so each read first waits for
+ * {@link EndedPins}. The reading itself runs on other threads, and touches nothing of the leader's.
+ */
 final class SettledReads {
     private static final Answer TOO_MANY_READS =
             new Answer.Overloaded("The cell is behind with this tenant's reads of earlier decisions.");
@@ -20,14 +23,20 @@ final class SettledReads {
 
     private final Outbox outbox;
     private final Decisions decisions;
+    private final EndedPins endedPins;
 
-    SettledReads(Outbox outbox, Decisions decisions) {
+    SettledReads(Outbox outbox, Decisions decisions, EndedPins endedPins) {
+        this.endedPins = endedPins;
         this.outbox = outbox;
         this.decisions = decisions;
     }
 
     /** For an ID that is known to be settled. It may be archived before it is read, and a replay forgets it altogether. */
     void read(String id, Consumer<Answer> reply, Function<Outcome.Found, Answer> answer) {
+        endedPins.whenUnpinned(id, () -> readHistory(id, reply, answer));
+    }
+
+    private void readHistory(String id, Consumer<Answer> reply, Function<Outcome.Found, Answer> answer) {
         outbox.lookUp(
                 QueryId.ownerOf(id),
                 () -> {
@@ -43,7 +52,7 @@ final class SettledReads {
 
     /** For an ID that may be in the archive. */
     void recall(String id, Consumer<Answer> reply, Function<Outcome.Found, Answer> answer) {
-        recall(id, reply, answer, NOT_ARCHIVED);
+        endedPins.whenUnpinned(id, () -> recall(id, reply, answer, NOT_ARCHIVED));
     }
 
     private void recall(String id, Consumer<Answer> reply, Function<Outcome.Found, Answer> answer, Answer ifAbsent) {

@@ -36,78 +36,46 @@ final class AttemptPlanner {
         return planBy(attempt, room, unused -> (query, value, usable) -> pricing.plan(query, floor, value, usable));
     }
 
-<<<<<<< HEAD
-    /** A query with a deadline falls back on spare capacity if it was refused its floor. */
-    Plan withSpare(Plan atFloor, Attempt attempt, Room room) {
-||||||| constructed merge base
-    /** A query with a deadline falls back on spare capacity if it was refused its floor. */
-    Plan withSpare(Plan atFloor, Attempt attempt) {
-=======
     /** A query with a deadline falls back on spare capacity if it was refused its floor. A preemptible one has nothing else. */
-    Plan withSpare(Plan atFloor, Attempt attempt) {
+    Plan withSpare(Plan atFloor, Attempt attempt, Room room) {
         if (attempt.preemptible) {
-            return spare.withTerms(onSpare(attempt), attempt);
+            return spare.withTerms(onSpare(attempt, room), attempt);
         }
-        Plan reserving = aroundRigidWork(atFloor, attempt);
->>>>>>> 55539368
+        Plan reserving = aroundRigidWork(atFloor, attempt, room);
         Urgency urgency = attempt.urgency;
-<<<<<<< HEAD
-        return urgency == null
-                ? atFloor
-                : spare.withDeadline(orOnSpare(atFloor, attempt, urgency, room), attempt, urgency);
-||||||| constructed merge base
-        return urgency == null ? atFloor : spare.withDeadline(orOnSpare(atFloor, attempt, urgency), attempt, urgency);
-=======
-        return urgency == null ? reserving : spare.withTerms(orOnSpare(reserving, attempt, urgency), attempt);
+        return urgency == null ? reserving : spare.withTerms(orOnSpare(reserving, attempt, urgency, room), attempt);
     }
 
     /** Prices ignore preemptible work, so that it never keeps a reservation out. But none is stopped if the same bill can avoid that. */
-    private Plan aroundRigidWork(Plan plan, Attempt attempt) {
+    private Plan aroundRigidWork(Plan plan, Attempt attempt, Room room) {
         if (!(plan.verdict() instanceof Verdict.Place place)
                 || attempt.replaces
-                || !BesideRigidWork.isDisplacedBy(plan.claims(), states)) {
+                || !BesideRigidWork.isDisplacedBy(plan.claims(), room)) {
             return plan;
         }
         Placement first = place.admission().placement();
         Plan around = planBy(
                 attempt,
-                states,
-                room -> (query, value, usable) -> pricing.plan(
+                room,
+                freed -> (query, value, usable) -> pricing.plan(
                         SparePlanner.withBillOf(query, first, 0),
                         first.floor(),
                         value,
-                        new BesideRigidWork(room, usable)));
+                        new BesideRigidWork(freed, usable)));
         return around.verdict() instanceof Verdict.Place ? around : plan;
     }
 
-    private Plan onSpare(Attempt attempt) {
-        return planBy(attempt, states, room -> (query, value, usable) -> spare.plan(query, attempt, room, usable));
->>>>>>> 55539368
+    private Plan onSpare(Attempt attempt, Room room) {
+        return planBy(attempt, room, freed -> (query, value, usable) -> spare.plan(query, attempt, freed, usable));
     }
 
     /** While it can have neither, the query waits for what stood in the way of its floor, as long as one may come. */
-<<<<<<< HEAD
     private Plan orOnSpare(Plan atFloor, Attempt attempt, Urgency urgency, Room room) {
-        if (!(atFloor.verdict() instanceof Verdict.Refuse refuse)) {
-||||||| constructed merge base
-    private Plan orOnSpare(Plan atFloor, Attempt attempt, Urgency urgency) {
-        if (!(atFloor.verdict() instanceof Verdict.Refuse refuse)) {
-=======
-    private Plan orOnSpare(Plan atFloor, Attempt attempt, Urgency urgency) {
         if (!(atFloor.verdict() instanceof Verdict.Refuse refuse) || !attempt.query.mayBeSlowed()) {
->>>>>>> 55539368
             return atFloor;
         }
         countAsRefused(attempt, refuse.rejection());
-<<<<<<< HEAD
-        Plan onSpare =
-                planBy(attempt, room, freed -> (query, value, usable) -> spare.plan(query, attempt, urgency, freed));
-||||||| constructed merge base
-        Plan onSpare =
-                planBy(attempt, states, room -> (query, value, usable) -> spare.plan(query, attempt, urgency, room));
-=======
-        Plan onSpare = onSpare(attempt);
->>>>>>> 55539368
+        Plan onSpare = onSpare(attempt, room);
         boolean floorMayCome = refuse.rejection().retryable() && !urgency.isTooLateForAFloor(time.now());
         return onSpare.verdict() instanceof Verdict.Refuse && floorMayCome ? atFloor : onSpare;
     }

@@ -13,8 +13,9 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.DateBounds;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Quota;
 import dev.tollgate.model.Reasons;
-import dev.tollgate.model.Resource;
+import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.placement.Verdict;
 import java.util.ArrayList;
@@ -92,7 +93,7 @@ final class Doubts {
         for (int owner = 0; owner < behind.length; owner++) {
             behind[owner] = isBehind(owner, attempt);
         }
-        int[] resources = usableBy(states.estate().rulesOf(attempt.query.tenant()));
+        int[] resources = usableBy(states.estate().tenants().of(attempt.query.tenant()));
         return new Claims(resources, new long[resources.length]).map((resource, none) -> {
             ResourceState state = states.get(resource);
             boolean old = behind[state.resource().owner()] || state.ownerSilent();
@@ -103,7 +104,7 @@ final class Doubts {
     }
 
     /** Of those that other cells use. Other tenants' limits are left out, since there may be very many. */
-    private int[] usableBy(TenantLimit tenant) {
+    private int[] usableBy(Tenant tenant) {
         List<ResourceState> usable = new ArrayList<>();
         for (ResourceState state : states.sitesAndLinks()) {
             if (state.usedByOthers() > 0) {
@@ -111,12 +112,12 @@ final class Doubts {
                 usable.addAll(states.poolsOpenTo(tenant, state));
             }
         }
-        if (tenant.maxCores() != null) {
-            usable.add(states.named(Resource.coreQuotaName(tenant.name())));
+        for (TenantLimit level : tenant.levels()) {
+            Quota.ALL.stream()
+                    .filter(quota -> quota.isSetBy(level))
+                    .forEach(quota -> usable.add(states.named(quota.resourceName(level.name()))));
         }
-        TenantLimits limits = TenantLimits.of(tenant, states);
-        usable.addAll(limits.bandwidth());
-        usable.addAll(limits.budgets());
+        usable.addAll(TenantLimits.of(tenant, states).budgets());
         return usable.stream().mapToInt(state -> state.index).toArray();
     }
 

@@ -5,12 +5,7 @@ import dev.tollgate.admission.state.Overdraft;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
-<<<<<<< HEAD
-import dev.tollgate.admission.waiting.HeldElsewhere;
-||||||| constructed merge base
-=======
 import dev.tollgate.ledger.LoanRule;
->>>>>>> 55539368
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -115,7 +110,6 @@ final class Earmarks {
     /** Meets the shortfalls that the resource now can, and fails those that no loan or recall could meet. */
     void review(ResourceState resource) {
         List<Shortfall> line = shortfalls.isEmpty() ? null : shortfalls.remove(resource.index);
-        resource.setPassing(0);
         if (line == null) {
             return;
         }
@@ -130,15 +124,8 @@ final class Earmarks {
         for (Shortfall shortfall : line) {
             if (canEarmark(resource, shortfall.booking, shortfall.amount())) {
                 meet(shortfall, resource);
-<<<<<<< HEAD
-            } else if (shortfall.amount() > unclaimed + HeldElsewhere.lentTo(shortfall.booking.attempt, resource)
-                    || resource.ownerSilent()) {
-||||||| constructed merge base
-            } else if (shortfall.amount() > unclaimed || resource.ownerSilent()) {
-=======
             } else if (shortfall.amount() > unclaimed || resource.ownerSilent()) {
                 shortfall.booking.attempt.lostAQuota |= resource.rule == LoanRule.QUOTA;
->>>>>>> 55539368
                 hopeless.add(shortfall.booking);
                 continue;
             } else {
@@ -148,10 +135,6 @@ final class Earmarks {
         }
         if (!unmet.isEmpty()) {
             shortfalls.put(resource.index, unmet);
-            resource.setPassing(unmet.stream()
-                    .filter(shortfall -> HeldElsewhere.outranks(shortfall.booking.attempt, resource))
-                    .mapToLong(Shortfall::amount)
-                    .sum());
         }
         hopeless.forEach(booking -> listener.failed(booking, resource));
     }

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Backlog;
 import dev.tollgate.admission.attempts.Attempt;
-import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.admission.state.Timeline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,11 +33,8 @@ public final class Intake {
     /** Past this delay a heavy tenant's new queries are refused at once, since a queue that only grows helps nobody. */
     private static final long MAX_DELAY = 750 * Timeline.MILLISECOND;
 
-<<<<<<< HEAD
     private static final int PLANS_TIMED_TOGETHER = 8;
 
-||||||| constructed merge base
-=======
     /** A longer queue than this is deep. Shallow ones keep their own turns. */
     private static final int SHALLOW = 8;
 
@@ -48,7 +44,6 @@ public final class Intake {
 
     private static final Comparator<Lane> OLDEST = Comparator.comparingLong(lane -> lane.oldestAt);
 
->>>>>>> 55539368
     private static final class Lane implements Comparable<Lane> {
         /** Those that were planned before, which go first. */
         final Deque<Attempt> again = new ArrayDeque<>(2);
@@ -58,7 +53,6 @@ public final class Intake {
         /** The planning time that it has had, counted on from that of the lane that was being served when it came. */
         long served;
 
-<<<<<<< HEAD
         /** The estimated planning time of what it holds. */
         long queued;
 
@@ -68,13 +62,10 @@ public final class Intake {
         private long quickest = Long.MAX_VALUE;
         private int timed;
 
-||||||| constructed merge base
-=======
         boolean pooled;
         /** While it is pooled, when its first query came. */
         long oldestAt;
 
->>>>>>> 55539368
         Lane(long order, long served) {
             this.order = order;
             this.served = served;
@@ -139,18 +130,10 @@ public final class Intake {
         virtualTime = next.isEmpty() ? virtualTime : next.element().served;
         for (long taken = 0; taken < TURN && !next.isEmpty() && next.element().served < virtualTime + TURN; ) {
             Lane lane = next.remove();
-<<<<<<< HEAD
-            Attempt attempt = lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
-            count(attempt, -1);
-||||||| constructed merge base
-            Attempt attempt = lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
-            size--;
-=======
             Attempt attempt = lane.pooled
                     ? takeOldest(pooled)
                     : lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
-            size--;
->>>>>>> 55539368
+            count(attempt, -1);
             due.add(attempt);
             lane.served += estimate(attempt);
             taken += estimate(attempt);
@@ -205,7 +188,6 @@ public final class Intake {
         }
     }
 
-<<<<<<< HEAD
     private void count(Attempt attempt, int change) {
         Lane lane = requireNonNull(lanes.get(attempt.query.tenant()));
         busyLanes -= Long.signum(lane.queued);
@@ -216,24 +198,12 @@ public final class Intake {
     }
 
     /** A late queue is its tenant's fault if it would be late with the leader to itself, or is most of the backlog. */
-||||||| constructed merge base
-=======
-    /** A delay alone blames nobody: a paused leader, or a log that another tenant has filled, delays every queue alike. */
->>>>>>> 55539368
     boolean isOverloaded(String tenant) {
         Lane lane = lanes.get(tenant);
-<<<<<<< HEAD
         return lane != null
                 && delay(lane) > MAX_DELAY
                 && (lane.arrivals.size() * lane.timePerPlan > MAX_DELAY
                         || Backlog.blames(lane.queued, queued, busyLanes, TURN));
-||||||| constructed merge base
-        return lane != null && delay(lane) > MAX_DELAY;
-=======
-        return lane != null
-                && delay(lane) > MAX_DELAY
-                && !FairShare.areFewQueries(lane.arrivals.size(), size, lanes.size());
->>>>>>> 55539368
     }
 
     Set<String> overloadedTenants() {

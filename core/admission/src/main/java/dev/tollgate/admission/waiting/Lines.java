@@ -6,7 +6,6 @@ import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.model.Decision;
-import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Ownership;
 import dev.tollgate.model.Quota;
@@ -162,12 +161,8 @@ final class Lines {
 
     /** What is free of a site also changes with other tenants' use of their guarantees, which is nothing to this query. */
     private List<ResourceState> withItsPools(ResourceState state, Attempt attempt) {
-        if (states.poolsOf(state).isEmpty()) {
-            return List.of(state);
-        }
-        String site = state.resource().name();
-        List<ResourceState> all = new ArrayList<>(List.of(state, states.named(Guarantees.sharedPool(site))));
-        states.estate().tenants().of(attempt.query.tenant()).poolsAt(site).forEach(pool -> all.add(states.named(pool)));
+        List<ResourceState> all = new ArrayList<>(List.of(state));
+        all.addAll(states.poolsOpenTo(states.estate().tenants().of(attempt.query.tenant()), state));
         return all;
     }
 

@@ -1,11 +1,6 @@
 package dev.tollgate.admission.waiting;
 
-<<<<<<< HEAD
-import dev.tollgate.admission.Message;
-||||||| constructed merge base
-=======
 import dev.tollgate.admission.Message.End;
->>>>>>> 55539368
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -20,29 +15,14 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-<<<<<<< HEAD
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
-||||||| constructed merge base
-import java.util.stream.IntStream;
-=======
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
->>>>>>> 55539368
 
 /**
-<<<<<<< HEAD
- * What this cell runs or has booked, and when it is expected to end. It is all that the line knows of demand and of the future.
- * It takes other cells' queries to be like its own, unless they have told it of them.
-||||||| constructed merge base
- * What this cell runs or has booked, and when it is expected to end. It is all that the line knows of demand and of the future.
- * It does not know the queries of other cells, and takes them to be like its own.
-=======
  * What this cell runs or has booked on each resource, and when that is expected to end. Queries that are planned to end
  * together are summed, so no question about the future reads them one by one.
->>>>>>> 55539368
  */
 final class RunningQueries {
     private record Running(String tenant, double value, double work, Claims claims, long plannedEnd) {}
@@ -64,21 +44,10 @@ final class RunningQueries {
         }
     }
 
-<<<<<<< HEAD
-    /** Its query is null if it is another cell's. */
-    private record End(@Nullable Running query, long at, long amount, double value, double valuePerS) {
-        End(Running query, long at, long amount) {
-            this(query, at, amount, query.value, query.valuePerS);
-        }
-    }
-||||||| constructed merge base
-    private record End(Running query, long at, long amount) {}
-=======
     private static final class Use {
         final Map<String, Work> byTenant = new HashMap<>();
         final NavigableMap<Long, Slot> byEnd = new TreeMap<>();
     }
->>>>>>> 55539368
 
     /** It bounds the pause in which they are all counted. */
     private static final int MOST_UNCOUNTED = 10_000;
@@ -127,20 +96,6 @@ final class RunningQueries {
         }
     }
 
-<<<<<<< HEAD
-    /** Returns its tenant, or null if it did not run. */
-    @Nullable
-    String remove(String id) {
-        Running query = byId.remove(id);
-        if (query == null) {
-            return null;
-||||||| constructed merge base
-    void remove(String id) {
-        Running query = byId.remove(id);
-        if (query != null) {
-            query.ended = true;
-            count(query, -1);
-=======
     /** Returns its tenant, if it was running. */
     @Nullable
     String remove(String id) {
@@ -151,17 +106,9 @@ final class RunningQueries {
         query = counted.remove(id);
         if (query == null) {
             return null;
->>>>>>> 55539368
         }
-<<<<<<< HEAD
-        query.ended = true;
         count(query, -1);
         return query.tenant;
-||||||| constructed merge base
-=======
-        count(query, -1);
-        return query.tenant;
->>>>>>> 55539368
     }
 
     private void count(Running query, int sign) {
@@ -203,65 +150,6 @@ final class RunningQueries {
         return work == null ? 0 : work.amount;
     }
 
-<<<<<<< HEAD
-    /**
-     * Each query that must end costs one like it. Other cells cannot borrow held room,
-     * so they lose all that they would have run there, which is taken to be at least what this one runs. With none of this
-     * cell's queries on the resource, those there are taken to be like the one that asks.
-     */
-    Forecast forecast(ResourceState state, long lacking, Attempt asker) {
-        if (lacking <= 0) {
-            return new Forecast(time.now(), 0);
-        }
-        List<End> ends = withTheBorrowers(endsOn(state), state);
-        if (ends.isEmpty()) {
-            return new Forecast(endIfStartedNow(asker.expectedS), asker.value);
-        }
-        double known = ends.stream().mapToLong(End::amount).sum();
-        double scale = Math.max(1, (state.used() - state.held()) / known);
-        double freed = 0;
-        double value = 0;
-        double valuePerS = 0;
-        for (End end : ends) {
-            freed += scale * end.amount;
-            value += end.value;
-            valuePerS += end.valuePerS;
-            if (freed + 1 >= lacking) {
-                long wait = Math.max(0, end.at - time.now());
-                double others = Math.max(scale - 1, states.estate().cellCount() > 1 ? 1 : 0);
-                double theirs = others * Math.max(value, valuePerS * wait / Timeline.SECOND);
-                double weight = state.resource().kind() == Resource.Kind.LINK ? WaitingRules.LINK_COST : 1;
-                return new Forecast(time.now() + wait, weight * (value + theirs));
-||||||| constructed merge base
-    /**
-     * Each query that must end costs one like it. Other cells cannot borrow held room,
-     * so they lose all that they would have run there, which is taken to be at least what this one runs. With none of this
-     * cell's queries on the resource, those there are taken to be like the one that asks.
-     */
-    Forecast forecast(ResourceState state, long lacking, Attempt asker) {
-        if (lacking <= 0) {
-            return new Forecast(time.now(), 0);
-        }
-        List<End> ends = endsOn(state);
-        if (ends.isEmpty()) {
-            return new Forecast(endIfStartedNow(asker.expectedS), asker.value);
-        }
-        double known = ends.stream().mapToLong(End::amount).sum();
-        double scale = Math.max(1, (state.used() - state.held()) / known);
-        double freed = 0;
-        double value = 0;
-        double valuePerS = 0;
-        for (End end : ends) {
-            freed += scale * end.amount;
-            value += end.query.value;
-            valuePerS += end.query.valuePerS;
-            if (freed + 1 >= lacking) {
-                long wait = Math.max(0, end.at - time.now());
-                double others = Math.max(scale - 1, states.estate().cellCount() > 1 ? 1 : 0);
-                double theirs = others * Math.max(value, valuePerS * wait / Timeline.SECOND);
-                double weight = state.resource().kind() == Resource.Kind.LINK ? WaitingRules.LINK_COST : 1;
-                return new Forecast(time.now() + wait, weight * (value + theirs));
-=======
     void forEachHolder(int resource, ObjLongConsumer<String> each) {
         useOf(resource).byTenant.forEach((tenant, work) -> each.accept(tenant, work.amount));
     }
@@ -277,56 +165,11 @@ final class RunningQueries {
                 if (freed >= enough) {
                     break;
                 }
->>>>>>> 55539368
             }
         }
         return ends;
     }
 
-<<<<<<< HEAD
-    private List<End> withTheBorrowers(List<End> own, ResourceState state) {
-        if (!knowsTheBorrowers(state)) {
-            return own;
-        }
-        List<End> all = new ArrayList<>(own);
-        state.endings()
-                .forEach(told -> all.add(
-                        new End(null, endIfStartedNow(told.inS()), told.amount(), told.value(), told.valuePerS())));
-        all.sort(EARLIEST);
-        return all;
-    }
-
-    static boolean knowsTheBorrowers(ResourceState state) {
-        return state.owned && !state.endings().isEmpty();
-    }
-
-    /** For the resource's owner. Times within a quarter of each other count as one, so there are few however many queries run. */
-    List<Message.Ending> endingsOn(ResourceState state) {
-        List<Message.Ending> endings = new ArrayList<>();
-        double lumpedUntilS = -1;
-        for (End end : endsOn(state)) {
-            double inS = (double) Math.max(0, end.at - time.now()) / Timeline.SECOND;
-            Message.Ending ending = new Message.Ending(inS, end.amount, end.value, end.valuePerS);
-            if (inS > lumpedUntilS) {
-                lumpedUntilS = 1.25 * inS + 0.1;
-                endings.add(ending);
-            } else {
-                endings.add(endings.remove(endings.size() - 1).plus(ending));
-            }
-        }
-        return endings;
-    }
-
-    /** How much of the resource the next query to end will free, if it ends by then. */
-    long nextRelease(ResourceState state, long by) {
-        List<End> ends = endsOn(state);
-        return ends.isEmpty() || ends.get(0).at > by ? 0 : ends.get(0).amount;
-||||||| constructed merge base
-    /** How much of the resource the next query to end will free. */
-    long nextRelease(ResourceState state) {
-        List<End> ends = endsOn(state);
-        return ends.isEmpty() ? 0 : ends.get(0).amount;
-=======
     /** Whether the next query to end frees that much of the resource by itself, and does so in time. */
     boolean nextEndFrees(ResourceState state, long amount, long by) {
         Slot next = null;
@@ -335,7 +178,6 @@ final class RunningQueries {
             next = first != null && (next == null || endOf(first) < endOf(next)) ? first : next;
         }
         return next != null && endOf(next) <= by && next.amount / next.queries >= amount;
->>>>>>> 55539368
     }
 
     long releasedBy(ResourceState state, long at) {
@@ -352,28 +194,12 @@ final class RunningQueries {
         return sum(later.get(0)) + sum(later.get(1));
     }
 
-<<<<<<< HEAD
-    /** The earliest first. */
-    private List<End> endsOn(ResourceState state) {
-        forgetOldEnds();
-        List<End> ends = endsByResource.computeIfAbsent(state.index, this::gatherEnds);
-        ends.removeIf(end -> end.query != null && end.query.ended);
-        return ends;
-||||||| constructed merge base
-    /** The earliest first. */
-    private List<End> endsOn(ResourceState state) {
-        forgetOldEnds();
-        List<End> ends = endsByResource.computeIfAbsent(state.index, this::gatherEnds);
-        ends.removeIf(end -> end.query.ended);
-        return ends;
-=======
     /** Those that are on time, and those that are overdue, each with the earliest end first. */
     private List<Collection<Slot>> endingAfter(ResourceState state, long at) {
         NavigableMap<Long, Slot> byEnd = useOf(state.index).byEnd;
         return List.of(
                 byEnd.tailMap(at, false).values(),
                 byEnd.headMap(2 * time.now() - at, true).descendingMap().values());
->>>>>>> 55539368
     }
 
     /** A query that is overdue is expected to overrun by as much again. */

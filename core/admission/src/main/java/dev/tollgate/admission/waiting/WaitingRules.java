@@ -32,45 +32,23 @@ final class WaitingRules {
     /** Prices forget in about this time, so a plan that is older says little. */
     static final long LONGEST_NAP = 20 * Timeline.SECOND;
 
-    /** Borrowers say when their queries end for this long after a plan that needed to know. It outlasts a usual nap. */
-    static final long LONGEST_ASKING = 5 * LONGEST_NAP;
     /** A crowd naps longer, so that it takes one part in this many of the leader's time. */
     static final int NAP_PER_PLANNING_TIME = 20;
 
     /** What a plan is taken to cost at least, which makes that 100 plans a second. */
     static final long LEAST_PLANNING_TIME = Timeline.MILLISECOND / 2;
 
-<<<<<<< HEAD
-    /** A query stands in the lines of its blockers, and of other full sites up to this many in all. */
-||||||| constructed merge base
-    /** A query stands in the lines of its blockers, and of other copies up to this many in all. */
-=======
     /** A query stands in the lines of its blockers, and of other sites that it names, up to this many in all. */
->>>>>>> 55539368
     static final int MOST_LINES = 32;
 
     /** A release is offered until this many plans have failed. */
     static final int VAIN_PLANS_PER_RELEASE = 4;
 
-<<<<<<< HEAD
-    /** Offers in vain get the same share of the leader's time as naps. */
-    static final long REST_PER_VAIN_PLAN = NAP_PER_PLANNING_TIME * LEAST_PLANNING_TIME;
-
-    /** So many need no rest, after a quiet time. */
-    static final int VAIN_PLANS_AT_ONCE = 1000;
-
-    /** An offer also ends once this many queries have been passed over without a plan, which costs about as much. */
-    static final int SKIPS_PER_RELEASE = 256;
-||||||| constructed merge base
-    /** Or until this many queries have been passed over without a plan, which costs about as much. */
-    static final int SKIPS_PER_RELEASE = 256;
-=======
     /** Passing over this many queries costs about as much as a plan. */
     static final int SKIPS_PER_PLAN = 64;
 
     /** A line may fail this many plans in a row. It then earns one release's worth with each tick, and with each admission. */
     static final int MOST_CREDIT = 32;
->>>>>>> 55539368
 
     private WaitingRules() {}
 }
