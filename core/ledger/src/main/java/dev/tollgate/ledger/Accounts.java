@@ -29,7 +29,8 @@ final class Accounts {
     private List<GuaranteeRaise> raises;
     private Estate estate;
     private Totals reserved;
-    private long[] capacityInForce;
+    private Totals capacityInForce;
+    private long withheldDigest;
 
     Accounts(Snapshot snapshot, EventWriter events) {
         this.events = events;
@@ -39,8 +40,9 @@ final class Accounts {
         fences = new Fences(
                         snapshot.topology().fencedAtMs(), snapshot.topology().fencedOnMs())
                 .grownTo(estate.cellCount());
-        capacityInForce = snapshot.topology().capacityInForce().clone();
+        capacityInForce = Totals.of(snapshot.topology().capacityInForce());
         custody = snapshot.topology().custody();
+        withheldDigest = Digests.ofAmounts(custody.withheld());
         raises = snapshot.topology().raises();
         dateMs = snapshot.queries().dateMs();
         provenDate = snapshot.queries().provenDate();
@@ -114,7 +116,7 @@ final class Accounts {
     }
 
     long[] capacityInForce() {
-        return capacityInForce.clone();
+        return capacityInForce.toArray();
     }
 
     LedgerView books(
@@ -145,9 +147,9 @@ final class Accounts {
     long digest() {
         return Digests.of(
                 estate.charter().version(),
-                Digests.ofAmounts(reserved),
-                Digests.ofAmounts(capacityInForce),
-                Digests.ofAmounts(custody.withheld()),
+                reserved.digest(),
+                capacityInForce.digest(),
+                withheldDigest,
                 Digests.ofAmounts(fences.atMs()),
                 loans.digest());
     }
@@ -257,10 +259,10 @@ final class Accounts {
         Estate before = estate;
         estate = new Estate(config);
         raises = GuaranteeRaise.knownUnder(estate, GuaranteeRaise.after(raises, before, estate));
-        custody = custody.amended(before, estate, cell, clockMs);
+        setCustody(custody.amended(before, estate, cell, clockMs));
         fences = fences.grownTo(estate.cellCount());
         reserved = reserved.grownTo(estate.resourceCount());
-        capacityInForce = Arrays.copyOf(capacityInForce, estate.resourceCount());
+        capacityInForce = capacityInForce.grownTo(estate.resourceCount());
         loans.grow(estate);
         writeCharter();
         Arrays.stream(estate.ownedBy(cell)).forEach(this::enforceCapacityIfDrained);
@@ -277,29 +279,36 @@ final class Accounts {
     }
 
     void settle(int sites, int resources) {
-        custody = custody.settling(estate, sites, resources);
+        setCustody(custody.settling(estate, sites, resources));
         Arrays.stream(estate.ownedBy(cell)).forEach(this::enforceCapacityIfDrained);
     }
 
     void withhold(int resource, long amount) {
-        custody = custody.withholdingAtMost(resource, amount);
+        setCustody(custody.withholdingAtMost(resource, amount));
         enforceCapacityIfDrained(resource);
     }
 
     void drained(int move) {
-        custody = custody.drained(move);
+        setCustody(custody.drained(move));
     }
 
     void formerOwnerHolds(int move, long amount) {
-        custody = custody.heldByTheFormerOwner(move, amount);
+        setCustody(custody.heldByTheFormerOwner(move, amount));
     }
 
     void billedUntil(int move, long lastDateMs) {
-        custody = custody.billedUntil(move, lastDateMs);
+        setCustody(custody.billedUntil(move, lastDateMs));
     }
 
     void vacated(int other, List<Integer> moves) {
-        custody = custody.vacatedBy(other, moves);
+        setCustody(custody.vacatedBy(other, moves));
+    }
+
+    private void setCustody(Custody changed) {
+        if (changed.withheld() != custody.withheld()) {
+            withheldDigest = Digests.ofAmounts(changed.withheld());
+        }
+        custody = changed;
     }
 
     void writeCharter() {
@@ -325,8 +334,8 @@ final class Accounts {
 
     private void enforceCapacityIfDrained(int index) {
         Resource resource = estate.resource(index);
-        if (capacityInForce[index] != resource.capacity() && resource.owner() == cell && spare(index) >= 0) {
-            capacityInForce[index] = resource.capacity();
+        if (capacityInForce.get(index) != resource.capacity() && resource.owner() == cell && spare(index) >= 0) {
+            capacityInForce.set(index, resource.capacity());
             events.write((seq, time) -> new Event.Capacity(seq, time, resource.name(), resource.capacity()));
         }
     }

@@ -37,24 +37,18 @@ public record Custody(
      * @param formerOwnerHolds the most that the former owner's own queries hold, or null if that is not logged
      * @param billedUntilMs for a budget, the latest date of any cell's bill, or null if that is not logged
      */
-<<<<<<< HEAD
     public record Closing(
             long sinceMs,
             Ownership.Move move,
             List<Integer> vacated,
             boolean drained,
             @Nullable Long formerOwnerHolds,
-            @Nullable Long billedUntilMs) {}
-||||||| constructed merge base
-    public record Closing(long sinceMs, Ownership.Move move, List<Integer> vacated, boolean drained) {}
-=======
-    public record Closing(long sinceMs, Ownership.Move move, List<Integer> vacated, boolean drained) {
+            @Nullable Long billedUntilMs) {
         /** The lease time by which that fenced cell's queries have ended. */
         public long runOutAtMs(int fenced, Fences fences) {
             return Fences.runOutAtMs(Math.max(fences.atMs()[fenced], sinceMs), move.leasesEndInS(fenced));
         }
     }
->>>>>>> 55539368
 
     public Custody {
         closings = requireNonNullElse(closings, List.of());

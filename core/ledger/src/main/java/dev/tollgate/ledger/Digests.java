@@ -52,7 +52,7 @@ final class Digests {
 
     static long ofLease(Snapshot.HeldLease lease) {
         Transfer transfer = lease.transfer();
-        return of(
+        long ofLevelFour = of(
                 lease.id().hashCode(),
                 ofClaims(lease.claims()),
                 lease.lengthMs(),
@@ -61,6 +61,7 @@ final class Digests {
                 ofClaims(lease.onShares()),
                 ofResumption(lease.resumption()),
                 transfer == null ? 0 : ofTransfer(transfer));
+        return lease.runLimitMs() == null ? ofLevelFour : of(ofLevelFour, lease.runLimitMs());
     }
 
     private static long ofTransfer(Transfer transfer) {
@@ -76,13 +77,31 @@ final class Digests {
                         line.sites().hashCode());
     }
 
-    static long ofTerms(Terms terms) {
+    static long ofShares(Map<Integer, Terms.Share> shares) {
+        return ofAmounts(shares, share -> of(share.open(), share.claimed()));
+    }
+
+    static long ofTerms(Terms terms, long ofShares) {
         return of(
-                ofAmounts(terms.granted(), term -> of(term.atMs(), term.lapses(), term.lapsedToMs())),
+                ofAmounts(terms.granted(), Digests::ofGranted)
+                        + ofAmounts(terms.held(), term -> term.request().impliesShares() ? 1 : 0),
                 ofAmounts(terms.lapsesHeard(), lapses -> lapses),
-                ofAmounts(terms.shares(), share -> of(share.open(), share.claimed())),
+                ofShares,
                 ofAmounts(terms.heirs(), heir -> heir + 1L)
                         + ofAmounts(terms.signers(), signer -> of(signer.cell(), signer.longestS())));
+    }
+
+    /** An owner adds pins to a request that implies its shares, so those are more than the log's own bytes. */
+    private static long ofGranted(Terms.Granted term) {
+        long digest = of(term.atMs(), term.lapses(), term.lapsedToMs());
+        if (!term.request().impliesShares()) {
+            return digest;
+        }
+        long pins = 0;
+        for (TermRequest.Pin pin : term.request().pins()) {
+            pins += of(pin.resource(), pin.amount(), pin.untilMs());
+        }
+        return of(digest, pins);
     }
 
     /** Without the query and the decision, which are the log's own bytes. */

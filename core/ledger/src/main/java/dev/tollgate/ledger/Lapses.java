@@ -8,6 +8,7 @@ import dev.tollgate.model.Resource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -67,17 +68,9 @@ final class Lapses {
         IntToLongFunction pinned = term.pinned(accounts.estate(), clockMs);
         for (int resource : accounts.estate().ownedBy(cell)) {
             long lent = loans.lent(resource, borrower);
-<<<<<<< HEAD
             if (!term.isSignedOver(resource)
                     && term.lapses(accounts.estate().resource(resource), accounts.earliestDateMs())) {
-                accounts.writeOff(resource, borrower, lent, lent - pinned.getOrDefault(resource, 0L), lapse);
-||||||| constructed merge base
-            if (term.lapses(accounts.estate().resource(resource), accounts.earliestDateMs())) {
-                accounts.writeOff(resource, borrower, lent, lent - pinned.getOrDefault(resource, 0L), lapse);
-=======
-            if (term.lapses(accounts.estate().resource(resource), accounts.earliestDateMs())) {
                 accounts.writeOff(resource, borrower, lent, lent - pinned.applyAsLong(resource), lapse);
->>>>>>> 55539368
             }
         }
         return Accounts.DONE;

@@ -216,20 +216,11 @@ final class LeaseManager {
             return last;
         }
         String present = last != null ? last.holder() : submitterOf(held);
-<<<<<<< HEAD
         boolean keepsApart = accounts.estate().has(Capability.KNOWN_HOLDERS);
         long earlierUntilMs = last == null ? 0 : requireNonNullElse(last.holdersUntilMs(), last.aloneAtMs());
         long othersUntilMs = Math.max(earlierUntilMs, keepsApart ? 0 : replaced.promisedUntilMs(held));
         long untilMs = Math.max(othersUntilMs, held.stored().deadlineMs());
-||||||| constructed merge base
-        long othersUntilMs = replaced.predecessorsOf(held.id).stream()
-                .mapToLong(Snapshot.HeldLease::deadlineMs)
-                .reduce(last == null ? 0 : last.aloneAtMs(), Math::max);
-=======
-        long othersUntilMs = last == null ? 0 : last.earlierHoldersUntilMs();
->>>>>>> 55539368
         // Under one name, an ending could be either holder's.
-<<<<<<< HEAD
         Snapshot.PreviousHolder previous =
                 present == null || present.equals(holder) ? null : new Snapshot.PreviousHolder(present, othersUntilMs);
         if (!keepsApart) {
@@ -237,27 +228,6 @@ final class LeaseManager {
         }
         return new Snapshot.Resumption(holder, untilMs, previous, untilMs, last == null ? List.of() : last.allHolders())
                 .outwaiting(replaced.promisedUntilMs(held));
-||||||| constructed merge base
-        boolean canBeToldApart = present != null && !present.equals(holder);
-        return new Snapshot.Resumption(
-                holder,
-                Math.max(othersUntilMs, held.stored().deadlineMs()),
-                canBeToldApart ? new Snapshot.PreviousHolder(requireNonNull(present), othersUntilMs) : null);
-=======
-        boolean canBeToldApart = present != null && !present.equals(holder);
-        return new Snapshot.Resumption(
-                        holder,
-                        Math.max(othersUntilMs, held.stored().deadlineMs()),
-                        canBeToldApart ? new Snapshot.PreviousHolder(requireNonNull(present), othersUntilMs) : null,
-                        null)
-                .waitingForReplaced(replacedUntilMs(held));
-    }
-
-    private long replacedUntilMs(Leases.Held held) {
-        return replaced.predecessorsOf(held.id).stream()
-                .mapToLong(Snapshot.HeldLease::deadlineMs)
-                .reduce(0, Math::max);
->>>>>>> 55539368
     }
 
     /**
@@ -288,13 +258,7 @@ final class LeaseManager {
     private Outcome stopped(String id, String holder) {
         Leases.Held held = live(id);
         if (held != null && held.resumption != null && held.resumption.previous() != null) {
-<<<<<<< HEAD
             held.resumption = held.resumption.afterStopOf(holder).outwaiting(replaced.promisedUntilMs(held));
-||||||| constructed merge base
-            held.resumption = held.resumption.afterStopOf(holder);
-=======
-            held.resumption = held.resumption.afterStopOf(holder).waitingForReplaced(replacedUntilMs(held));
->>>>>>> 55539368
             changed.add(held.stored());
         }
         return read(id);
@@ -314,16 +278,9 @@ final class LeaseManager {
         replaced.givenUp(id);
         if (latest != null && !latest.id.equals(id)) {
             takeUpOwnRate(latest);
-<<<<<<< HEAD
             if (latest.resumption != null) {
                 latest.resumption = latest.resumption.outwaiting(replaced.promisedUntilMs(latest));
             }
-||||||| constructed merge base
-=======
-            if (latest.resumption != null && latest.resumption.ownAloneAtMs() != null) {
-                latest.resumption = latest.resumption.waitingForReplaced(replacedUntilMs(latest));
-            }
->>>>>>> 55539368
             changed.add(latest.stored());
         }
         Leases.Held held = live(id);

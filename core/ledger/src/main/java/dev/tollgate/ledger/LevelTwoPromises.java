@@ -53,7 +53,7 @@ final class LevelTwoPromises {
                 .reduce(leases.clockMs(), Math::max);
         if (held != null
                 && (held.resumption == null || !held.resumption.holder().equals(holder))) {
-            held.resumption = new Snapshot.Resumption(holder, promisedMs, null, null);
+            held.resumption = new Snapshot.Resumption(holder, promisedMs, null);
         }
         replaced.raiseResumedUntil(
                 id, held == null ? promisedMs : requireNonNull(held.resumption).aloneAtMs());

@@ -30,8 +30,11 @@ public final class Loans {
     /** A row is replaced and never changed, so a copy is cheap. */
     private long[][] longestLeaseS;
 
-    private Terms terms;
+    private Terms terms = Terms.NONE;
     private long countersDigest;
+
+    /** There is a share for each borrowed quota, which is too many to add up after every batch. */
+    private long sharesDigest;
 
     Loans(Estate estate) {
         this(new Counters(new long[0][], new long[0][], new long[estate.cellCount()][estate.cellCount()], null));
@@ -39,27 +42,14 @@ public final class Loans {
     }
 
     Loans(Counters counters) {
-<<<<<<< HEAD
-        this(counters, 0);
-        for (int resource = 0; resource < lent.length; resource++) {
-            for (int borrower = 0; borrower < lent[resource].length; borrower++) {
+        load(counters, counters.lent().length, counters.longestLeaseS().length);
+        longestLeaseS = counters.longestLeaseS().clone();
+        setTerms(requireNonNullElse(counters.terms(), Terms.NONE));
+        for (int resource = 0; resource < resources; resource++) {
+            for (int borrower = 0; borrower < cells; borrower++) {
                 countersDigest += digestOf(resource, borrower);
             }
         }
-    }
-
-    private Loans(Counters counters, long countersDigest) {
-        this.countersDigest = countersDigest;
-        lent = counters.lent().clone();
-        returned = counters.returned().clone();
-||||||| constructed merge base
-        lent = counters.lent().clone();
-        returned = counters.returned().clone();
-=======
-        load(counters, counters.lent().length, counters.longestLeaseS().length);
->>>>>>> 55539368
-        longestLeaseS = counters.longestLeaseS().clone();
-        terms = requireNonNullElse(counters.terms(), Terms.NONE);
     }
 
     private Loans(Loans original) {
@@ -69,26 +59,22 @@ public final class Loans {
         returned = original.returned.copy();
         longestLeaseS = original.longestLeaseS.clone();
         terms = original.terms;
+        countersDigest = original.countersDigest;
+        sharesDigest = original.sharesDigest;
     }
 
     /** Only for reading. */
     Loans copy() {
-<<<<<<< HEAD
-        return new Loans(counters(), countersDigest);
+        return new Loans(this);
     }
 
     long digest() {
-        return Digests.of(countersDigest, Digests.ofTerms(terms));
+        return Digests.of(countersDigest, Digests.ofTerms(terms, sharesDigest));
     }
 
     private long digestOf(int resource, int borrower) {
         long total = lent(resource, borrower);
         return total == 0 ? 0 : Digests.of(resource, borrower, total, returned(resource, borrower));
-||||||| constructed merge base
-        return new Loans(counters());
-=======
-        return new Loans(this);
->>>>>>> 55539368
     }
 
     /** Makes room for the resources and cells that a later version of the estate adds. */
@@ -186,23 +172,11 @@ public final class Loans {
     }
 
     void setLent(int resource, int borrower, long total) {
-<<<<<<< HEAD
         setCounter(lent, resource, borrower, total);
-||||||| constructed merge base
-        set(lent, resource, borrower, total);
-=======
-        lent.set(placeOf(resource, borrower), total);
->>>>>>> 55539368
     }
 
     void setReturned(int resource, int borrower, long total) {
-<<<<<<< HEAD
         setCounter(returned, resource, borrower, total);
-||||||| constructed merge base
-        set(returned, resource, borrower, total);
-=======
-        returned.set(placeOf(resource, borrower), total);
->>>>>>> 55539368
     }
 
     void setLongestLeaseS(int owner, int borrower, long seconds) {
@@ -213,7 +187,11 @@ public final class Loans {
         return terms;
     }
 
+    @SuppressWarnings("ReferenceEquality") // The map is never changed in place, and equals would walk it.
     void setTerms(Terms changed) {
+        if (changed.shares() != terms.shares()) {
+            sharesDigest = Digests.ofShares(changed.shares());
+        }
         terms = changed;
     }
 
@@ -221,9 +199,9 @@ public final class Loans {
         return new Counters(table(lent), table(returned), longestLeaseS, terms);
     }
 
-    private void setCounter(long[][] counters, int resource, int borrower, long total) {
+    private void setCounter(Totals counters, int resource, int borrower, long total) {
         countersDigest -= digestOf(resource, borrower);
-        set(counters, resource, borrower, total);
+        counters.set(placeOf(resource, borrower), total);
         countersDigest += digestOf(resource, borrower);
     }
 

@@ -11,26 +11,16 @@ import org.jspecify.annotations.Nullable;
  * @param seen by cell
  * @param wentBack another cell has seen this log further along, so it lacks what was once committed
  * @param stop set with {@code wentBack}, except in a checkpoint of release 0.3.0 or earlier
-<<<<<<< HEAD
  * @param undigestedEvents how many of the first events the digest of the history has yet to cover, once there is one
-||||||| constructed merge base
-=======
  * @param archived null until a leader has begun an archive
->>>>>>> 55539368
  */
 public record LogProgress(
         Lineage lineage,
         Map<Integer, Lineage.Mark> seen,
         boolean wentBack,
-<<<<<<< HEAD
         @Nullable Stop stop,
-        long undigestedEvents) {
-||||||| constructed merge base
-        @Nullable Stop stop) {
-=======
-        @Nullable Stop stop,
+        long undigestedEvents,
         @Nullable ArchiveMark archived) {
->>>>>>> 55539368
     /**
      * How things stood when the cell stopped, so that the check can be made again after any number of elections.
      *
@@ -40,13 +30,7 @@ public record LogProgress(
     public record Stop(Lineage lineage, List<Integer> fencedCells, boolean certain) {}
 
     static LogProgress from(long epoch, long batch) {
-<<<<<<< HEAD
-        return new LogProgress(Lineage.from(epoch, batch), Map.of(), false, null, 0);
-||||||| constructed merge base
-        return new LogProgress(Lineage.from(epoch, batch), Map.of(), false, null);
-=======
-        return new LogProgress(Lineage.from(epoch, batch), Map.of(), false, null, null);
->>>>>>> 55539368
+        return new LogProgress(Lineage.from(epoch, batch), Map.of(), false, null, 0, null);
     }
 
     /** Whether it has stopped on gossip that may have been meant for another cell. */
@@ -65,41 +49,24 @@ public record LogProgress(
     }
 
     LogProgress after(Batch batch) {
-<<<<<<< HEAD
-        return new LogProgress(lineage.after(batch), seen, wentBack, stop, undigestedEvents);
-||||||| constructed merge base
-        return new LogProgress(lineage.after(batch), seen, wentBack, stop);
-=======
-        return new LogProgress(lineage.after(batch), seen, wentBack, stop, archived);
->>>>>>> 55539368
+        return new LogProgress(lineage.after(batch), seen, wentBack, stop, undigestedEvents, archived);
     }
 
     LogProgress having(Map<Integer, Lineage.Mark> marks) {
         Map<Integer, Lineage.Mark> all = new TreeMap<>(seen);
         all.putAll(marks);
-<<<<<<< HEAD
-        return new LogProgress(lineage, all, wentBack, stop, undigestedEvents);
-||||||| constructed merge base
-        return new LogProgress(lineage, all, wentBack, stop);
-=======
-        return new LogProgress(lineage, all, wentBack, stop, archived);
->>>>>>> 55539368
+        return new LogProgress(lineage, all, wentBack, stop, undigestedEvents, archived);
     }
 
     /** A repeat keeps the first stop, since a later lineage would let the mark that caused it pass as too old. */
     LogProgress foundBehind(List<Integer> fencedCells, boolean certain) {
         return wentBack && !certain
                 ? this
-<<<<<<< HEAD
-                : new LogProgress(lineage, seen, true, new Stop(lineage, fencedCells, certain), undigestedEvents);
+                : new LogProgress(lineage, seen, true, new Stop(lineage, fencedCells, certain), undigestedEvents, archived);
     }
 
     LogProgress leavingUndigested(long events) {
-        return events == undigestedEvents ? this : new LogProgress(lineage, seen, wentBack, stop, events);
-||||||| constructed merge base
-                : new LogProgress(lineage, seen, true, new Stop(lineage, fencedCells, certain));
-=======
-                : new LogProgress(lineage, seen, true, new Stop(lineage, fencedCells, certain), archived);
+        return events == undigestedEvents ? this : new LogProgress(lineage, seen, wentBack, stop, events, archived);
     }
 
     /** The last event that replicas need not keep, or zero. */
@@ -109,18 +76,11 @@ public record LogProgress(
 
     LogProgress archivedUpTo(ArchiveMark mark) {
         return archived == null || mark.lastSeq() > archivedSeq()
-                ? new LogProgress(lineage, seen, wentBack, stop, mark)
+                ? new LogProgress(lineage, seen, wentBack, stop, undigestedEvents, mark)
                 : this;
->>>>>>> 55539368
     }
 
     LogProgress resumed() {
-<<<<<<< HEAD
-        return mayResume() ? new LogProgress(lineage, seen, false, null, undigestedEvents) : this;
-||||||| constructed merge base
-        return mayResume() ? new LogProgress(lineage, seen, false, null) : this;
-=======
-        return mayResume() ? new LogProgress(lineage, seen, false, null, archived) : this;
->>>>>>> 55539368
+        return mayResume() ? new LogProgress(lineage, seen, false, null, undigestedEvents, archived) : this;
     }
 }

@@ -139,7 +139,7 @@ public record Snapshot(
                     ? null
                     : new Run(run.tenant().intern(), run.value(), run.cores(), run.expectedS(), run.fromMs());
             return new HeldLease(
-                    id, claims, lengthMs, deadlineMs, pinnedMs, onShare, resumption, someShares, transfer, shared);
+                    id, claims, lengthMs, deadlineMs, pinnedMs, onShare, resumption, someShares, transfer, shared, runLimitMs);
         }
 
         HeldLease pinnedToItsDeadline() {
@@ -168,17 +168,11 @@ public record Snapshot(
      *
      * @param aloneAtMs the lease time by which no earlier holder is promised any of it
      * @param previous null if the holder that it took over from has no name, or has said that it has stopped
-<<<<<<< HEAD
      * @param holdersUntilMs as {@code aloneAtMs}, but without the queries that this one replaced, which {@code previous} then
      *     leaves out too. Null if it was resumed before {@link Capability#KNOWN_HOLDERS}.
      * @param superseded the digests of the latest names under which it was resumed before. Null likewise.
-||||||| constructed merge base
-=======
-     * @param ownAloneAtMs what {@code aloneAtMs} would be but for the queries that this one replaced. Null if no sooner.
->>>>>>> 55539368
      */
     public record Resumption(
-<<<<<<< HEAD
             String holder,
             long aloneAtMs,
             @Nullable PreviousHolder previous,
@@ -207,39 +201,15 @@ public record Snapshot(
                     .toList();
         }
 
-||||||| constructed merge base
-            String holder, long aloneAtMs, @Nullable PreviousHolder previous) {
-=======
-            String holder,
-            long aloneAtMs,
-            @Nullable PreviousHolder previous,
-            @Nullable Long ownAloneAtMs) {
-        long earlierHoldersUntilMs() {
-            return ownAloneAtMs == null ? aloneAtMs : ownAloneAtMs;
-        }
-
-        /** Waits for the lease's earlier holders, and for replaced queries whose room is kept until then. */
-        Resumption waitingForReplaced(long untilMs) {
-            long ownMs = earlierHoldersUntilMs();
-            return new Resumption(holder, Math.max(ownMs, untilMs), previous, untilMs > ownMs ? ownMs : null);
-        }
-
->>>>>>> 55539368
         /** Only the previous holder is known by name. The promises to those before it must run out. */
         Resumption afterStopOf(String name) {
             return previous != null && previous.name.equals(name)
-<<<<<<< HEAD
                     ? new Resumption(
                             holder,
                             previous.othersUntilMs,
                             null,
                             holdersUntilMs == null ? null : previous.othersUntilMs,
                             superseded)
-||||||| constructed merge base
-                    ? new Resumption(holder, previous.othersUntilMs, null)
-=======
-                    ? new Resumption(holder, previous.othersUntilMs, null, null)
->>>>>>> 55539368
                     : this;
         }
 
@@ -252,7 +222,7 @@ public record Snapshot(
         }
     }
 
-    /** {@code othersUntilMs} is the lease time past which no promise to a still earlier holder of the lease reaches. */
+    /** {@code othersUntilMs} is the lease time past which no promise reaches that was superseded before this holder's. */
     public record PreviousHolder(String name, long othersUntilMs) {}
 
     /**

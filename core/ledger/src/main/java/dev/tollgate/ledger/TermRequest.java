@@ -18,13 +18,9 @@ import org.jspecify.annotations.Nullable;
  * @param clockMs the borrower's lease time
  * @param dateMs the borrower's. In later periods it spends only its standing share of a budget. Null below level 2.
  * @param passedOn closed resources that the owner has inherited. The borrower's use of them ends with this term too, but for the pins.
-<<<<<<< HEAD
  * @param signedOver closed resources that the owner has lent, and whose loans do not lapse, since an heir's terms decide when
  *     their use ends. Each has the most seconds that are promised on it without a pin. It is of feature level 4.
-||||||| constructed merge base
-=======
  * @param impliesShares whether it also pins for ever, without listing them, the standing shares of all the owner's resources
->>>>>>> 55539368
  */
 public record TermRequest(
         long leader,
@@ -34,15 +30,9 @@ public record TermRequest(
         long clockMs,
         List<Pin> pins,
         @Nullable Long dateMs,
-<<<<<<< HEAD
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> passedOn,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> signedOver) {
-||||||| constructed merge base
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> passedOn) {
-=======
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Integer> passedOn,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> signedOver,
         @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean impliesShares) {
->>>>>>> 55539368
     /** The end of a quota's standing share. */
     public static final long FOR_EVER = Long.MAX_VALUE;
 
@@ -59,7 +49,7 @@ public record TermRequest(
 
     public TermRequest(
             long leader, long stamp, long lapses, long version, long clockMs, List<Pin> pins, @Nullable Long dateMs) {
-        this(leader, stamp, lapses, version, clockMs, pins, dateMs, List.of(), Map.of());
+        this(leader, stamp, lapses, version, clockMs, pins, dateMs, List.of(), Map.of(), false);
     }
 
     public TermRequest(
@@ -70,12 +60,13 @@ public record TermRequest(
             long clockMs,
             List<Pin> pins,
             @Nullable Long dateMs,
-            List<Integer> passedOn) {
-        this(leader, stamp, lapses, version, clockMs, pins, dateMs, passedOn, false);
+            List<Integer> passedOn,
+ Map<Integer, Long> signedOver) {
+        this(leader, stamp, lapses, version, clockMs, pins, dateMs, passedOn, signedOver, false);
     }
 
     TermRequest withPins(List<Pin> others) {
-        return new TermRequest(leader, stamp, lapses, version, clockMs, others, dateMs, passedOn, impliesShares);
+        return new TermRequest(leader, stamp, lapses, version, clockMs, others, dateMs, passedOn, signedOver, impliesShares);
     }
 
     /** Enough to name it, to count its term, and to tell what ends with that. */

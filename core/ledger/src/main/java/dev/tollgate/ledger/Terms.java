@@ -138,19 +138,8 @@ public record Terms(
         }
 
         /** Whether the term and all pins have run out, which leaves only standing shares. */
-<<<<<<< HEAD
         public boolean over(long clockMs) {
-            return remainingMs(clockMs) == 0 && pinned(clockMs).equals(standing());
-||||||| constructed merge base
-        boolean over(long clockMs) {
-            return remainingMs(clockMs) == 0 && pinned(clockMs).equals(standing());
-=======
-        boolean over(long clockMs) {
-            long passedMs = surelyPassedMs(clockMs);
-            return remainingMs(clockMs) == 0
-                    && request.pins().stream()
-                            .noneMatch(pin -> pin.untilMs() > passedMs && pin.untilMs() != TermRequest.FOR_EVER);
->>>>>>> 55539368
+            return remainingMs(clockMs) == 0 && pinnedPast(surelyPassedMs(clockMs)).equals(pinnedPast(TermRequest.FOR_EVER - 1));
         }
     }
 

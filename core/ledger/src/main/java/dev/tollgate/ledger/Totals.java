@@ -21,6 +21,9 @@ public final class Totals {
 
     private boolean changed;
 
+    /** {@link Digests#ofAmounts} of them all, kept up at each change. */
+    private long digest;
+
     Totals(int length) {
         this(length, new long[(length + PAGE - 1) / PAGE][]);
         Arrays.fill(pages, ZEROS);
@@ -29,6 +32,18 @@ public final class Totals {
     private Totals(int length, long[][] pages) {
         this.length = length;
         this.pages = pages;
+    }
+
+    static Totals of(long[] all) {
+        Totals totals = new Totals(all.length);
+        for (int index = 0; index < all.length; index++) {
+            totals.set(index, all[index]);
+        }
+        return totals;
+    }
+
+    long digest() {
+        return digest;
     }
 
     public long get(int index) {
@@ -43,6 +58,7 @@ public final class Totals {
         if (pages[page] == ZEROS || (lastCopy != null && pages[page] == lastCopy.pages[page])) {
             pages[page] = pages[page].clone();
         }
+        digest += Digests.ofAmount(index, total) - Digests.ofAmount(index, pages[page][index % PAGE]);
         pages[page][index % PAGE] = total;
         changed = true;
     }
@@ -55,6 +71,7 @@ public final class Totals {
     Totals copy() {
         if (lastCopy == null || changed) {
             lastCopy = new Totals(length, pages.clone());
+            lastCopy.digest = digest;
             changed = false;
         }
         return lastCopy;
