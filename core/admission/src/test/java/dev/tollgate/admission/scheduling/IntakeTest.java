@@ -1,4 +1,3 @@
-<<<<<<< HEAD
 package dev.tollgate.admission.scheduling;
 
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +8,11 @@ import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class IntakeTest {
     private final Timeline time = new Timeline(0);
@@ -64,55 +67,27 @@ class IntakeTest {
         intake.putBack(turn);
         assertThat(intake.overloadedTenants()).containsExactly("flood");
     }
-}
-||||||| constructed merge base
-=======
-package dev.tollgate.admission.scheduling;
-
-import static org.assertj.core.api.Assertions.assertThat;
-
-import dev.tollgate.admission.attempts.Attempt;
-import dev.tollgate.admission.state.Timeline;
-import dev.tollgate.model.Input;
-import dev.tollgate.model.Query;
-import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-
-class IntakeTest {
-    private final Timeline time = new Timeline(0);
-    private final Intake intake = new Intake(time);
-
-    private void add(String tenant, int count) {
-        Query query = Query.of("q", 10, List.of(Input.of(List.of("ams"), 1, 1))).withTenant(tenant);
-        for (int added = 0; added < count; added++) {
-            intake.add(new Attempt(query, 1, 0, time.stamp(), false));
-        }
-    }
 
     @Test
     void aStallShedsAFloodButNoLightTenantWhetherAloneOrBesideIt() {
-        add("light", 100);
+        add("light", 100, 1);
         time.moveTo(5 * Timeline.SECOND);
         assertThat(intake.overloadedTenants()).isEmpty();
 
-        add("flood", 101);
+        add("flood", 101, 1);
         time.moveTo(10 * Timeline.SECOND);
         for (int more = 0; more < 1000; more++) {
             assertThat(intake.overloadedTenants()).containsExactly("flood");
-            add("flood", 1);
+            add("flood", 1, 1);
         }
     }
 
     @Test
-    void aFloodUnderManyNamesIsShed() {
+    void aThinFloodUnderManyNamesIsShed() {
         for (int name = 0; name < 60; name++) {
-            add("flood" + name, 10);
+            add("flood" + name, 10, 1);
         }
-        add("light", 2);
+        add("light", 2, 1);
         time.moveTo(Timeline.SECOND);
 
         assertThat(intake.overloadedTenants()).hasSize(60).doesNotContain("light");
@@ -122,9 +97,9 @@ class IntakeTest {
     @CsvSource({"0, 246, 246", "50, 492, 0", "300, 246, 246"})
     void deepQueuesGoByArrivalOnlyInAShortBacklogAndAShallowOneNeverWaitsForThem(
             long waitedMs, long first, long second) {
-        add("first", 2000);
-        add("second", 2000);
-        add("shallow", 8);
+        add("first", 2000, 1);
+        add("second", 2000, 1);
+        add("shallow", 8, 1);
         time.moveTo(waitedMs * Timeline.MILLISECOND);
 
         Map<String, Long> turn = intake.takeTurn().stream()
@@ -135,4 +110,3 @@ class IntakeTest {
         assertThat(turn.getOrDefault("second", 0L)).isEqualTo(second);
     }
 }
->>>>>>> 55539368
