@@ -47,22 +47,10 @@ final class AdmissionCheck {
                 .collect(Collectors.groupingBy(Fact.Seen::clock))
                 .forEach((clock, seen) -> {
                     View view = new View(clock, seen, dossier, decided, grant);
-<<<<<<< HEAD
                     view.entitle(endedUnseen || view.elsewhere(Fact.Seen::asksToEnd));
+                    view.markRun();
                     if (seen.stream().anyMatch(one -> one.resumed() != null)) {
                         new HandoverCheck(findings, dossier, grant.submitter(), clock).check();
-||||||| constructed merge base
-                    boolean endedElsewhere = view.elsewhere(Fact.Seen::asksToEnd);
-                    view.entitle(endedUnseen || endedElsewhere);
-                    if (!endedElsewhere) {
-                        view.checkResumes();
-=======
-                    boolean endedElsewhere = view.elsewhere(Fact.Seen::asksToEnd);
-                    view.entitle(endedUnseen || endedElsewhere);
-                    view.markRun();
-                    if (!endedElsewhere) {
-                        view.checkResumes();
->>>>>>> 55539368
                     }
                     if (!view.elsewhere(other -> other.op() == Op.SUBMIT)
                             && view.earliest(Op.SUBMIT).isPresent()) {

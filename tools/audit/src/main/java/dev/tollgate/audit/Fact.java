@@ -65,24 +65,14 @@ sealed interface Fact {
     /**
      * What an admission gave its holder.
      *
-<<<<<<< HEAD
-     * @param submitter the holder that the query's label names
-||||||| constructed merge base
-=======
      * @param levels the names of its tenant's entry and of that one's ancestors
->>>>>>> 55539368
+     * @param submitter the holder that the query's label names
      * @param pooledSites those of its sites that had guarantees
      * @param used its sites and links, listed only if there are outages to check them against
      */
     record Grant(
-<<<<<<< HEAD
-            String tenant,
-            @Nullable String submitter,
-||||||| constructed merge base
-            String tenant,
-=======
             List<String> levels,
->>>>>>> 55539368
+            @Nullable String submitter,
             @Nullable String replaces,
             double leaseS,
             @Nullable Double maxRunS,

@@ -54,7 +54,7 @@ final class CentralSharing implements Sharing {
     }
 
     @Override
-    public void reserve(String tenant, Needs amounts) {
+    public void reserve(Needs amounts) {
         boolean fits = fittingSpeed(amounts, free) == 1;
         amounts.addTo(unreserved, -1);
         amounts.addTo(free, -1);
@@ -64,7 +64,7 @@ final class CentralSharing implements Sharing {
     }
 
     @Override
-    public void release(String tenant, Needs amounts) {
+    public void release(Needs amounts) {
         amounts.addTo(unreserved, 1);
         amounts.addTo(free, 1);
     }

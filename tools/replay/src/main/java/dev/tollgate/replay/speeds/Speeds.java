@@ -17,12 +17,10 @@ import java.util.Map;
 public final class Speeds {
     private static final long ROUND = 500 * Scheduler.MILLISECOND;
 
-    private record Reservation(String tenant, Needs amounts) {}
-
     private final Estate estate;
     private final Scheduler scheduler;
     private final Sharing sharing;
-    private final Map<String, Reservation> reservations = new HashMap<>();
+    private final Map<String, Needs> reservations = new HashMap<>();
     private final Map<String, Run> byId = new HashMap<>();
     private final GuaranteeUse guarantees;
     private long started;
@@ -41,21 +39,16 @@ public final class Speeds {
 
     /** For every admission, whatever its floor. */
     public void reserve(Query query, Placement placement) {
-        Needs amounts = new Needs(placement.reserved(), estate);
-        reservations.put(query.id(), new Reservation(query.tenant(), amounts));
-        sharing.reserve(query.tenant(), amounts);
-    }
-
-    /** Counts an admission against its tenant's guarantees, until it is released. */
-    public void drawGuarantees(Query query, Placement placement) {
         guarantees.draw(query, placement);
+        Needs amounts = new Needs(placement.reserved(), estate);
+        reservations.put(query.id(), amounts);
+        sharing.reserve(amounts);
     }
 
     public void release(String id) {
         guarantees.release(id);
         stop(id);
-        Reservation ended = requireNonNull(reservations.remove(id));
-        sharing.release(ended.tenant(), ended.amounts());
+        sharing.release(requireNonNull(reservations.remove(id)));
     }
 
     /** The query arrived {@code waitedS} ago. */
