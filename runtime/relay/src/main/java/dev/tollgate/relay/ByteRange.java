@@ -1,6 +1,7 @@
 package dev.tollgate.relay;
 
 import java.math.BigInteger;
+import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -12,17 +13,22 @@ record ByteRange(long from, long length) {
 
     /** Null for the whole file, which is also the answer to several ranges, or to a header that makes no sense. */
     static @Nullable ByteRange of(@Nullable String header, long size) {
+        return parse(header).apply(size);
+    }
+
+    /** The same for a file of any size. */
+    static LongFunction<@Nullable ByteRange> parse(@Nullable String header) {
         Matcher range = ONE_RANGE.matcher(header == null ? "" : header);
         if (!range.matches() || (range.group(1).isEmpty() && range.group(2).isEmpty())) {
-            return null;
+            return size -> null;
         }
         if (range.group(1).isEmpty()) {
-            long length = Math.min(size, number(range.group(2)));
-            return new ByteRange(size - length, length);
+            long length = number(range.group(2));
+            return size -> new ByteRange(Math.max(0, size - length), Math.min(size, length));
         }
         long first = number(range.group(1));
         long last = range.group(2).isEmpty() ? Long.MAX_VALUE : number(range.group(2));
-        return last < first ? null : new ByteRange(first, Math.max(0, Math.min(last, size - 1) - first + 1));
+        return size -> last < first ? null : new ByteRange(first, Math.max(0, Math.min(last, size - 1) - first + 1));
     }
 
     /** Of an answer with that Content-Range header. */

@@ -54,11 +54,27 @@ final class ExposedBuckets implements AutoCloseable {
         if (!Keys.isValid(key)) {
             throw new ReadRefusal(403, "An object's path " + Keys.RULE + ".");
         }
-        String url = bucket.address + key + "/";
-        buckets.stream()
-                .filter(holder -> url.startsWith(holder.address.toString()))
-                .forEach(holder -> ExposedFolders.requireAllowed(holder.folder, read.route()));
+        String path = pathOf(bucket) + key + "/";
+        List<String> names = List.of(path.split("/", 0));
+        List<TableStatistics> tables = TableStatistics.in(names);
+        for (Bucket other : buckets) {
+            ExposedFolders.refusal(other.folder, read.route()).ifPresent(refusal -> {
+                if (path.startsWith(pathOf(other))) {
+                    throw new ReadRefusal(403, refusal);
+                }
+                for (TableStatistics statistics : tables) {
+                    if (pathOf(other).startsWith(String.join("/", names.subList(0, statistics.tableDepth())) + "/")) {
+                        throw new ReadRefusal(403, statistics.mayHoldValuesOf(other.folder.name()) + refusal);
+                    }
+                }
+            });
+        }
         return new Name(bucket, key);
+    }
+
+    /** It ends in a slash. */
+    private static String pathOf(Bucket bucket) {
+        return bucket.address.bucket() + "/" + bucket.address.prefix();
     }
 
     /** It asks the store for the current version, unless the one that it saw last will do. */

@@ -21,15 +21,6 @@ final class ExposedFiles implements Origin {
     private final WorkerExecutor disk;
     private final Digests digests;
 
-<<<<<<< HEAD
-    private record Found(Path file, FileVersion version) {}
-
-    ExposedFiles(List<ExposedFolder> folders, WorkerExecutor disk, Digests digests) {
-        this.folders = new ExposedFolders(folders);
-||||||| constructed merge base
-    ExposedFiles(List<ExposedFolder> folders, WorkerExecutor disk) {
-        this.folders = new ExposedFolders(folders);
-=======
     private record Found(StoredFile file, FileVersion version) {}
 
     ExposedFiles(List<ExposedFolder> folders, ExposedBuckets buckets, WorkerExecutor disk, Digests digests) {
@@ -37,30 +28,17 @@ final class ExposedFiles implements Origin {
         this.folders = new ExposedFolders(
                 folders.stream().filter(folder -> !folder.liesInABucket()).toList());
         this.buckets = buckets;
->>>>>>> 55539368
         this.disk = disk;
-        this.digests = digests;
     }
 
     @Override
     public Future<Content> open(Read read) {
-<<<<<<< HEAD
-        return find(read).compose(found -> disk.executeBlocking(() -> content(found.file, found.version, read), false));
-    }
-
-    /** Of the file that a read within this site names. */
-    Future<CopyView> describe(Read read) {
-        return find(read).compose(found -> disk.executeBlocking(() -> CopyView.of(found.file, found.version), false));
-||||||| constructed merge base
-        return disk.executeBlocking(() -> content(folders.find(read), read), false);
-=======
         return find(read).compose(found -> content(found.file, found.version, read));
     }
 
     /** Of the file that a read within this site names. */
     Future<CopyView> describe(Read read) {
-        return find(read.wantingDigest()).compose(found -> found.file.describe(found.version));
->>>>>>> 55539368
+        return find(read).compose(found -> found.file.describe(found.version));
     }
 
     Future<List<String>> folderFaults() {
@@ -103,44 +81,13 @@ final class ExposedFiles implements Origin {
         return new DiskFile(found.file(), stamps, disk, digests);
     }
 
-<<<<<<< HEAD
-    private Future<Found> find(Read read) {
-        return disk.executeBlocking(() -> ownCopy(read), false)
-                .compose(own -> FileVersion.needsDigest(read.headers())
-                        ? digests.of(own.file, own.version.stamps())
-                                .map(digest -> new Found(own.file, own.version.withDigest(digest)))
-                        : Future.succeededFuture(own));
-    }
-
-    private Found ownCopy(Read read) throws IOException, InterruptedException {
-        ExposedFolders.Found found = folders.find(read);
-        Path file = found.file();
-        FileStamps stamps = found.immutable() ? FileStamps.of(file) : FileStamps.settled(file);
-        return new Found(
-                file, FileVersion.ofOwnCopy(stamps, read.route().sites().get(0)));
-    }
-
-    private Content content(Path file, FileVersion version, Read read) throws IOException {
-||||||| constructed merge base
-    private Content content(ExposedFolders.Found found, Read read) throws IOException, InterruptedException {
-        Path file = found.file();
-        FileVersion version = new FileVersion(found.immutable() ? FileStamps.of(file) : FileStamps.settled(file));
-=======
     private static Future<Content> content(StoredFile file, FileVersion version, Read read) {
->>>>>>> 55539368
         long size = version.stamps().size();
         Map<String, String> headers = new HashMap<>(
                 Map.of("ETag", version.etag(), "Last-Modified", version.lastModified(), "Content-Length", "" + size));
         OptionalInt failed = version.failedCondition(read.headers());
         if (failed.orElse(0) == 412) {
-<<<<<<< HEAD
-            throw new ReadRefusal(
-                    412, "The file has changed, or this copy of it is another version. Read it again from its start.");
-||||||| constructed merge base
-            throw new ReadRefusal(412, "The file has changed. Read it again from its start.");
-=======
             throw FileVersion.changed();
->>>>>>> 55539368
         } else if (failed.isPresent()) {
             return Future.succeededFuture(new Content(failed.getAsInt(), headers, Body.EMPTY));
         }

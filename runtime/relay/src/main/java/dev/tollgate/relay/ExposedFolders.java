@@ -55,7 +55,7 @@ final class ExposedFolders {
                         "does not say who may read " + folder.name()
                                 + ". Give it tenants: [NAME, ...], or tenants: [\"*\"] for all. If release 0.4.0 wrote this file, run configure again.");
             }
-            if (!folder.neverChangesInPlace() && !Writers.canBeAsked() && Platform.isLinux()) {
+            if (!folder.liesInABucket() && !folder.neverChangesInPlace() && !Writers.canBeAsked() && Platform.isLinux()) {
                 throw new InvalidInputException(
                         "relay.folders", "has " + folder.name() + ", which is not immutable. " + Writers.NO_LIBRARY);
             }
@@ -112,23 +112,36 @@ final class ExposedFolders {
     /** Folders may lie in one another, or be one under two names, by way of links and mounts too. */
     private void requireAllowedByAllThatHold(Path real, ReadRoute route) {
         Set<Object> holders = holders(real);
-        // A log has the least and greatest values of each file under its table.
-        List<Object> tables = upwardsFrom(real)
-                .filter(holder -> holder.endsWith("_delta_log"))
-                .flatMap(log -> identity(log.resolve("..")).stream())
-                .toList();
+        Map<Object, TableStatistics> tables = tablesDescribedBy(real);
         roots.forEach((folder, root) -> refusal(folder, route).ifPresent(refusal -> {
             if (identity(root).filter(holders::contains).isPresent()) {
                 throw new ReadRefusal(403, refusal);
             }
-            if (tables.stream().anyMatch(table -> holders(nearestReal(root)).contains(table))) {
-                throw new ReadRefusal(403, "This Delta log may hold values of " + folder.name() + ". " + refusal);
-            }
+            tables.forEach((table, statistics) -> {
+                if (holders(nearestReal(root)).contains(table)) {
+                    throw new ReadRefusal(403, statistics.mayHoldValuesOf(folder.name()) + refusal);
+                }
+            });
             if (hardLinks.computeIfAbsent(root, HardLinks::new).mayLeadTo(real)) {
                 throw new ReadRefusal(
                         403, "The file has a hard link, which may lie in " + folder.name() + ". " + refusal);
             }
         }));
+    }
+
+    /** By the identity of each table's folder. */
+    private static Map<Object, TableStatistics> tablesDescribedBy(Path real) {
+        List<String> names = new ArrayList<>();
+        real.forEach(name -> names.add(name.toString()));
+        Map<Object, TableStatistics> tables = new LinkedHashMap<>();
+        for (TableStatistics statistics : TableStatistics.in(names)) {
+            upwardsFrom(real)
+                    .skip(names.size() - statistics.tableDepth())
+                    .findFirst()
+                    .flatMap(ExposedFolders::identity)
+                    .ifPresent(table -> tables.put(table, statistics));
+        }
+        return tables;
     }
 
     private static Set<Object> holders(Path real) {
@@ -140,23 +153,11 @@ final class ExposedFolders {
     }
 
     /** A query states its own residency, so the folder's must be checked where the data lies. */
-<<<<<<< HEAD
-    private static Optional<String> refusal(ExposedFolder folder, ReadRoute route) {
+    static Optional<String> refusal(ExposedFolder folder, ReadRoute route) {
         if (folder.limitsTenants()
                 && requireNonNull(folder.tenants()).stream()
                         .noneMatch(tenant -> route.flow().startsWith(tenant + ":"))) {
             return Optional.of("The folder " + folder.name() + " is not open to the tenant that owns this ID.");
-||||||| constructed merge base
-    private static void requireAllowed(ExposedFolder folder, ReadRoute route) {
-        List<String> tenants = folder.tenants();
-        if (tenants != null && tenants.stream().noneMatch(tenant -> route.flow().startsWith(tenant + ":"))) {
-            throw new ReadRefusal(403, "The folder " + folder.name() + " is not open to the tenant that owns this ID.");
-=======
-    static void requireAllowed(ExposedFolder folder, ReadRoute route) {
-        List<String> tenants = folder.tenants();
-        if (tenants != null && tenants.stream().noneMatch(tenant -> route.flow().startsWith(tenant + ":"))) {
-            throw new ReadRefusal(403, "The folder " + folder.name() + " is not open to the tenant that owns this ID.");
->>>>>>> 55539368
         }
         List<String> allowed = folder.allowedSites();
         if (allowed != null && !allowed.containsAll(route.sites())) {

@@ -1,16 +1,9 @@
 package dev.tollgate.relay;
 
-<<<<<<< HEAD
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.tollgate.relay.hop.Read;
-||||||| constructed merge base
-=======
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRefusal;
->>>>>>> 55539368
 import io.netty.handler.codec.DateFormatter;
 import java.util.Date;
 import java.util.HexFormat;
@@ -29,33 +22,6 @@ import org.jspecify.annotations.Nullable;
  *     every equal copy shares, or else its {@link #ownMark}.
  */
 @SuppressWarnings("JavaUtilDate")
-<<<<<<< HEAD
-record FileVersion(FileStamps stamps, String site, String mark) {
-    private static final Pattern DIGEST_MARK = Pattern.compile("-\\p{XDigit}{64}\"");
-
-    static FileVersion ofOwnCopy(FileStamps stamps, String site) {
-        return new FileVersion(stamps, site, ownMark(stamps, site));
-    }
-
-    FileVersion withDigest(String digest) {
-        return new FileVersion(stamps, site, digest);
-    }
-
-    /** Names this one copy in this one state, without reading it. */
-    private static String ownMark(FileStamps stamps, String site) {
-        UUID hash = UUID.nameUUIDFromBytes((site + stamps).getBytes(UTF_8));
-        return HexFormat.of().toHexDigits(hash.getMostSignificantBits() ^ hash.getLeastSignificantBits());
-    }
-
-    /** Whether the reader's next request may reach another copy, or this one has a condition that only a digest can meet. */
-    static boolean needsDigest(Map<String, String> headers) {
-        return !headers.containsKey(Read.ONE_COPY) || headers.values().stream().anyMatch(DIGEST_MARK.asPredicate());
-    }
-
-||||||| constructed merge base
-record FileVersion(FileStamps stamps) {
-    /** It leaves out what differs between copies, since one input's requests may go to several. */
-=======
 record FileVersion(FileStamps stamps, String site, String mark) {
     private static final Pattern DIGEST_MARK = Pattern.compile("-\\p{XDigit}{64}\"");
 
@@ -74,13 +40,11 @@ record FileVersion(FileStamps stamps, String site, String mark) {
         return HexFormat.of().toHexDigits(hash.getMostSignificantBits() ^ hash.getLeastSignificantBits());
     }
 
-    /** Whether the request asks for a digest, or has a condition that only a digest can meet. */
+    /** Whether the reader's next request may reach another copy, or this one has a condition that only a digest can meet. */
     static boolean needsDigest(Map<String, String> headers) {
-        return headers.containsKey(Read.WANT_DIGEST)
-                || headers.values().stream().anyMatch(DIGEST_MARK.asPredicate());
+        return !headers.containsKey(Read.ONE_COPY) || headers.values().stream().anyMatch(DIGEST_MARK.asPredicate());
     }
 
->>>>>>> 55539368
     String etag() {
         return "\"" + Long.toHexString(stamps.modified().to(TimeUnit.NANOSECONDS)) + "-"
                 + Long.toHexString(stamps.size()) + "-" + mark + "\"";

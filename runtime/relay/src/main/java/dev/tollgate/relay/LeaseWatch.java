@@ -131,15 +131,9 @@ final class LeaseWatch {
                     held.lease.line(),
                     topologies.prices());
         }
-<<<<<<< HEAD
-        heldUntilMs = sentMs + (long) (1000 * held.lease.remainingS());
-||||||| constructed merge base
-        heldUntilMs = sentMs + (long) (1000 * held.remainingS);
-=======
         TenantTree tenants = topologies.estate().tenants();
         permit.weights = tenants.hasWeights() ? tenants.weightsOf(query.tenant()) : null;
-        heldUntilMs = sentMs + (long) (1000 * held.remainingS);
->>>>>>> 55539368
+        heldUntilMs = sentMs + (long) (1000 * held.lease.remainingS());
         awaitsAnswer = false;
         refused = false;
         return permit;

@@ -23,18 +23,14 @@ import org.jspecify.annotations.Nullable;
 final class Permit {
     final String id;
     final String tenant;
-<<<<<<< HEAD
-
-||||||| constructed merge base
-=======
 
     /** Null unless tenants have weights. */
     volatile @Nullable List<Weight> weights;
 
->>>>>>> 55539368
+
     final Traffic traffic;
     final Slots.Owner owner;
-    private final RecentReads recent = new RecentReads();
+    private final RecentReads recent;
 
     final Bill bill;
     private final Map<String, Double> usdPerByte;
@@ -88,8 +84,7 @@ final class Permit {
             long usedBytes = Math.max(0, traffic.chargedBytes() - recent.excusable(file, range, allowedBytes));
             stops.add(new ReadRoute.Stop(site, null, 0, new ReadRoute.Allowance(allowedBytes, usedBytes)));
             opening.incrementAndGet();
-<<<<<<< HEAD
-            return ReadRoute.of(id, tenant, stops).ranked(rank).tallied(traffic.tally(recent.anyResumed()));
+            return ReadRoute.of(id, tenant, stops).ranked(rank).weighted(weights).tallied(traffic.tally(recent.anyResumed()));
         }
 
         /** Charges what the read does not repeat. Call the result at its end, with the bytes that it did not send. */
@@ -104,19 +99,6 @@ final class Permit {
         /** The site whose copy it reads. */
         String origin() {
             return links.isEmpty() ? site : links.get(0).from;
-||||||| constructed merge base
-            return ReadRoute.of(id, tenant, stops).ranked(rank).tallied(traffic.tally());
-=======
-            return ReadRoute.of(id, tenant, stops)
-                    .ranked(rank)
-                    .weighted(weights)
-                    .tallied(traffic.tally());
-        }
-
-        /** The site whose copy it reads. */
-        String origin() {
-            return links.isEmpty() ? site : links.get(0).from;
->>>>>>> 55539368
         }
 
         void opened(long bytes) {
@@ -170,8 +152,10 @@ final class Permit {
             String site,
             double scale,
             Traffic traffic,
+            RecentReads recent,
             Bill bill,
             Map<String, Double> prices) {
+        this.recent = recent;
         this.bill = bill;
         id = query.id();
         tenant = query.tenant();
@@ -193,7 +177,6 @@ final class Permit {
         });
     }
 
-<<<<<<< HEAD
     /** What the query's predecessors have left. It is negative once they have used this site's slack. */
     private double leftUsd() {
         if (bill.line == null) {
@@ -212,19 +195,6 @@ final class Permit {
      * The route that is furthest behind its share. Then comes the main route, for a read that is too large for that, and one to
      * each other copy, for a version that these lack.
      */
-||||||| constructed merge base
-    /** The route that is furthest behind its share, and then the main route, for a read that is too large for that. */
-=======
-    /** For a look at this site's own files, which moves no byte. */
-    ReadRoute withinSite() {
-        return ReadRoute.of(id, tenant, List.of(new ReadRoute.Stop(site, null, 0, null)));
-    }
-
-    /**
-     * The route that is furthest behind its share. Then comes the main route, for a read that is too large for that, and one to
-     * each other copy, for a version that these lack.
-     */
->>>>>>> 55539368
     List<Route> choose(int input, @Nullable String ranAt) {
         List<Route> all = routes.get(new Allowances.Transfer(input, ranAt, site));
         if (all == null) {

@@ -22,11 +22,13 @@ final class Permits {
     private final Map<String, List<Permit>> byId = new HashMap<>();
     private final Map<String, Traffic> ended = new LinkedHashMap<>();
     private final Map<String, Long> heapBytesByTenant = new HashMap<>();
+    private final EndedReads endedReads;
     private long freeHeapBytes;
 
-    Permits(String site, double scale, long heapBytes) {
+    Permits(String site, double scale, long heapBytes, EndedReads endedReads) {
         this.site = site;
         this.scale = scale;
+        this.endedReads = endedReads;
         freeHeapBytes = heapBytes;
     }
 
@@ -35,7 +37,7 @@ final class Permits {
             Query query, Placement placement, double rank, Lease.@Nullable Line line, Map<String, Double> prices) {
         Traffic traffic = trafficOf(query.id());
         Permit.Bill bill = new Permit.Bill(line, line == null ? traffic.line : keptLonger(line.first()).line);
-        Permit permit = new Permit(query, placement, rank, site, scale, traffic, bill, prices);
+        Permit permit = new Permit(query, placement, rank, site, scale, traffic, new RecentReads(endedReads), bill, prices);
         long bytes = permit.heapBytes();
         if (heapBytesByTenant.getOrDefault(permit.tenant, 0L) + bytes > freeHeapBytes) {
             throw new ReadRefusal(429, "This relay follows too many of this tenant's queries. Complete some.");

@@ -42,20 +42,10 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
                 });
     }
 
-<<<<<<< HEAD
     /** The reader's next request may reach another copy, so with several it needs an ETag that they can share. */
     private Future<Content> open(Permit.Route route, boolean severalCopies) {
         Read asked = Read.of(request, route.open(path, request.getHeader("Range")), path);
         Read read = severalCopies ? asked : asked.ofOneCopy();
-||||||| constructed merge base
-    private Future<Content> open(Permit.Route route) {
-        Read read = Read.of(request, route.open(), path);
-=======
-    /** The reader's next request may reach another copy, so with several it needs an ETag that they can share. */
-    private Future<Content> open(Permit.Route route, boolean severalCopies) {
-        Read asked = Read.of(request, route.open(), path);
-        Read read = severalCopies ? asked.wantingDigest() : asked;
->>>>>>> 55539368
         return Future.succeededFuture()
                 .compose(nothing -> {
                     route.charge(REQUEST_BYTES

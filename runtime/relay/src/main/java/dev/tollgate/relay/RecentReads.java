@@ -2,14 +2,19 @@ package dev.tollgate.relay;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A query's latest reads, by which one that resumes another is known. A relay cannot tell how much of what it sent has reached its
+ * A query's open and lately ended reads, by which one that resumes another is known. A relay cannot tell how much of what it sent has reached its
  * reader: megabytes may lie in the buffers between them, even of a read that it has finished.
  */
 final class RecentReads {
@@ -22,7 +27,6 @@ final class RecentReads {
         private final ByteRange asked;
         private long sentBytes;
         private long freeBytes;
-        private boolean open = true;
 
         /** While it is open: the reads that were excused as if it would send everything. */
         private final List<Sent> resumers = new ArrayList<>();
@@ -39,28 +43,42 @@ final class RecentReads {
         }
 
         /** Zero unless the range begins within what this has sent, and goes on to its end. */
-        private long repeatedBy(String name, @Nullable String range) {
+        private long repeatedBy(LongFunction<@Nullable ByteRange> range) {
             long end = asked.from() + asked.length();
-            ByteRange rest = file == name.hashCode() && resumers.size() < MOST_READS ? ByteRange.of(range, end) : null;
+            ByteRange rest = resumers.size() < MOST_RESUMERS ? range.apply(end) : null;
             return rest != null && rest.from() > asked.from() && rest.from() + rest.length() == end
                     ? sentFrom(rest.from())
                     : 0;
         }
     }
 
-    private static final int MOST_READS = 16;
+    private static final int MOST_RESUMERS = 16;
 
-    private final Deque<Sent> latest = new ArrayDeque<>();
+    /** So many ended reads stay, however many other queries' have pushed them out of {@link EndedReads}. */
+    private static final int OWN_ENDED = 16;
+
+    /** Each holds one of the relay's slots, which bounds them. */
+    private final Set<Sent> open = new LinkedHashSet<>();
+
+    private final Deque<Sent> lastEnded = new ArrayDeque<>();
+    private final EndedReads ended;
+    private final long query;
     private long excusedBytes;
     private boolean anyResumed;
 
     /** Of the excused bytes, those that turned out not to be repeats. They are taken off the next refunds. */
     private long owedBytes;
 
+    RecentReads(EndedReads ended) {
+        this.ended = ended;
+        query = ended.newQuery();
+    }
+
     /** How many bytes of such a request may be free, before its version is known. A reader could resume without end, so only {@code mostBytes} are in all. */
     synchronized long excusable(String file, @Nullable String range, long mostBytes) {
-        long repeated = latest.stream()
-                .mapToLong(read -> read.repeatedBy(file, range))
+        LongFunction<@Nullable ByteRange> wanted = ByteRange.parse(range);
+        long repeated = readsOf(file)
+                .mapToLong(read -> read.repeatedBy(wanted))
                 .max()
                 .orElse(0);
         anyResumed |= repeated > 0;
@@ -75,26 +93,27 @@ final class RecentReads {
     synchronized Sent begin(
             String file, @Nullable String range, int version, ByteRange asked, long mostBytes, LongConsumer charge) {
         Sent read = new Sent(file, version, asked);
-        Sent resumed = latest.stream()
+        LongFunction<@Nullable ByteRange> wanted = ByteRange.parse(range);
+        Sent resumed = readsOf(file)
                 .filter(earlier -> earlier.version == version)
-                .max(Comparator.comparingLong(earlier -> earlier.repeatedBy(file, range)))
+                .max(Comparator.comparingLong(earlier -> earlier.repeatedBy(wanted)))
                 .orElse(null);
-        long repeated = resumed == null ? 0 : Math.min(resumed.repeatedBy(file, range), asked.length());
+        long repeated = resumed == null ? 0 : Math.min(resumed.repeatedBy(wanted), asked.length());
         read.freeBytes = Math.min(repeated, mostBytes - excusedBytes);
         charge.accept(asked.length() - read.freeBytes);
         excusedBytes += read.freeBytes;
-        if (resumed != null && resumed.open && read.freeBytes > 0) {
+        if (resumed != null && open.contains(resumed) && read.freeBytes > 0) {
             resumed.resumers.add(read);
         }
-        remember(read);
+        open.add(read);
         return read;
     }
 
     /** Returns how many bytes are to be given back. */
     synchronized long end(Sent read, long unsentBytes) {
-        read.open = false;
+        open.remove(read);
         read.sentBytes -= unsentBytes;
-        remember(read);
+        rememberEnded(read);
         lowerFreeBytes(read, read.sentBytes);
         read.resumers.forEach(later -> lowerFreeBytes(later, read.sentFrom(later.asked.from())));
         read.resumers.clear();
@@ -110,11 +129,19 @@ final class RecentReads {
         owedBytes += lost;
     }
 
-    private void remember(Sent read) {
-        latest.remove(read);
-        latest.addFirst(read);
-        if (latest.size() > MOST_READS) {
-            latest.removeLast();
+    /** Ended ones come first, since what they have sent is certain. Some come twice. */
+    private Stream<Sent> readsOf(String file) {
+        int name = file.hashCode();
+        return Stream.of(lastEnded, ended.of(new EndedReads.Key(query, name)), open)
+                .flatMap(Collection::stream)
+                .filter(read -> read.file == name);
+    }
+
+    private void rememberEnded(Sent read) {
+        ended.add(new EndedReads.Key(query, read.file), read);
+        lastEnded.addFirst(read);
+        if (lastEnded.size() > OWN_ENDED) {
+            lastEnded.removeLast();
         }
     }
 }

@@ -92,15 +92,6 @@ public final class Relay implements AutoCloseable {
         }
         Vertx vertx = loops.vertx();
 
-<<<<<<< HEAD
-        ExposedFiles files = new ExposedFiles(
-                settings.folders(),
-                vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS),
-                new Digests(vertx, heapBytes / 16));
-||||||| constructed merge base
-        ExposedFiles files =
-                new ExposedFiles(settings.folders(), vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS));
-=======
         ExposedBuckets buckets = new ExposedBuckets(vertx, settings.folders(), heapBytes / 32);
         stopSteps.push(buckets::close);
         ExposedFiles files = new ExposedFiles(
@@ -108,7 +99,6 @@ public final class Relay implements AutoCloseable {
                 buckets,
                 vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS),
                 new Digests(vertx, heapBytes / 16));
->>>>>>> 55539368
         int mostReads = (int) Math.min(MOST_READS, heapBytes / HEAP_BYTES_PER_READ);
         LinkRates rates = new LinkRates();
         SharedLinks links = new SharedLinks(rates, requireNonNullElse(settings.spareUpTo(), 1.0), loops.next());
@@ -117,7 +107,7 @@ public final class Relay implements AutoCloseable {
         LeaseWatches leases = new LeaseWatches(
                 records,
                 new Topologies(vertx, records, founding, rates, settings.scale()),
-                new Permits(config.site(), settings.scale(), heapBytes / 8),
+                new Permits(config.site(), settings.scale(), heapBytes / 8, new EndedReads(heapBytes / 32)),
                 lineWaitMs);
         Forwarder forwarder = new Forwarder(
                 vertx,

@@ -88,7 +88,7 @@ final class Topologies {
     /** The feature level is left out, since a cluster's may be newer than its relays. */
     Estate adopt(TopologyView view) {
         Integer amender = view.latest() ? amenderOf(view) : null;
-        LinkRates.Rate offered = new LinkRates.Rate(view.version(), 0, amender);
+        LinkRates.Rate offered = new LinkRates.Rate(view.version(), 0, amender, null);
         if (offered.supersedes(adopted)) {
             estate = new Estate(new ClusterConfig(
                     view.version(),
@@ -103,17 +103,8 @@ final class Topologies {
             for (String name : view.resources()) {
                 Resource resource = estate.resource(estate.resourceIndex(name));
                 if (resource.kind() == Resource.Kind.LINK) {
-<<<<<<< HEAD
                     rates.learn(
-                            name, new LinkRates.Rate(view.version(), bytesPerS(resource.capacity(), scale), amender));
-||||||| constructed merge base
-                    rates.learn(name, new LinkRates.Rate(version, bytesPerS(resource.capacity(), scale)));
-=======
-                    rates.learn(
-                            name,
-                            new LinkRates.Rate(
-                                    version, bytesPerS(resource.capacity(), scale), resource.rttMs() / 1000));
->>>>>>> 55539368
+                            name, new LinkRates.Rate(view.version(), bytesPerS(resource.capacity(), scale), amender, resource.rttMs() / 1000));
                 }
             }
         }

@@ -20,17 +20,11 @@ import org.jspecify.annotations.Nullable;
 /** Connections to the nodes at the far ends of this site's links. */
 final class Neighbours {
     private static final int CONNECT_TIMEOUT_MS = 5000;
-<<<<<<< HEAD
-    private static final String CLUSTER_HEADER = "Tollgate-To-Cluster";
-    private static final String NODE_HEADER = "Tollgate-To-Node";
-||||||| constructed merge base
-=======
     private static final String CLUSTER_HEADER = "Tollgate-To-Cluster";
     private static final String NODE_HEADER = "Tollgate-To-Node";
 
     /** A new connection costs two round trips and a slow start. Some clouds' gateways forget an idle one after 240 s. */
     static final int KEEP_ALIVE_S = 200;
->>>>>>> 55539368
 
     private final Vertx vertx;
     private final @Nullable Tls tls;
@@ -67,7 +61,6 @@ final class Neighbours {
         return Future.failedFuture("its configuration lists no peer there");
     }
 
-<<<<<<< HEAD
     /**
      * An address can pass to another node, or to a twin cluster's, which would serve its own file of the same name. Release
      * 0.4.0 names no recipient, and a cluster that 0.3.0 founded has no ID in its files.
@@ -87,28 +80,6 @@ final class Neighbours {
         return header != null && own != null && !header.equals(URLEncoder.encode(own, UTF_8));
     }
 
-||||||| constructed merge base
-=======
-    /**
-     * An address can pass to another node, or to a twin cluster's, which would serve its own file of the same name. The last
-     * release names no recipient, and a cluster that it founded has no ID in its files.
-     */
-    void requireRecipient(HttpServerRequest request) {
-        NodeConfig own = config.get();
-        if (differ(request.getHeader(NODE_HEADER), own.name())
-                || differ(request.getHeader(CLUSTER_HEADER), own.founding().clusterId())) {
-            throw new ReadRefusal(
-                    421,
-                    "The request reached " + own.name()
-                            + ", but is for another node or cluster. Check the peers' addresses.");
-        }
-    }
-
-    private static boolean differ(@Nullable String header, @Nullable String own) {
-        return header != null && own != null && !header.equals(URLEncoder.encode(own, UTF_8));
-    }
-
->>>>>>> 55539368
     private HttpClient newClient() {
         HttpClientOptions options = new HttpClientOptions()
                 .setMaxChunkSize(UpstreamBody.MOST_PIECE_BYTES)

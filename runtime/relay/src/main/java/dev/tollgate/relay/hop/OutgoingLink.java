@@ -6,14 +6,10 @@ import dev.tollgate.relay.link.Headroom;
 import dev.tollgate.relay.link.LinkRates;
 import dev.tollgate.relay.link.SpareScheduler;
 import io.vertx.core.Context;
-<<<<<<< HEAD
 import java.util.HashMap;
 import java.util.Map;
-||||||| constructed merge base
-=======
 import java.util.List;
 import org.jspecify.annotations.Nullable;
->>>>>>> 55539368
 
 /** Runs one link's {@link SpareScheduler} on the clock, for the reads of every event loop. */
 final class OutgoingLink implements Window.Pace {
@@ -48,7 +44,6 @@ final class OutgoingLink implements Window.Pace {
         this.timers = timers;
     }
 
-<<<<<<< HEAD
     synchronized void open(Flow flow) {
         if (openReads.merge(flow, 1, Integer::sum) == 1) {
             countKeptBack();
@@ -63,17 +58,12 @@ final class OutgoingLink implements Window.Pace {
 
     synchronized SpareScheduler.Claim claim(double rank) {
         return scheduler.claim(rank);
-||||||| constructed merge base
-    synchronized SpareScheduler.Claim claim(double rank) {
-        return scheduler.claim(rank);
-=======
     synchronized SpareScheduler.Claim claim(String tenant, double rank) {
         return scheduler.claim(tenant, rank);
     }
 
     synchronized void setWeights(SpareScheduler.Claim claim, @Nullable List<Weight> weights) {
         scheduler.setWeights(claim, weights);
->>>>>>> 55539368
     }
 
     synchronized int grantBytes() {

@@ -14,30 +14,15 @@ import java.util.Map;
  * @param headOnly whether only the headers are wanted
  */
 public record Read(ReadRoute route, String path, Map<String, String> headers, boolean headOnly) {
-<<<<<<< HEAD
     /**
      * A header by which the reader's relay says that all its routes lead to one copy, so the ETag needs no digest. A relay of
      * 0.4.0 neither sends it nor passes it on, and so gets an ETag that equal copies share.
      */
     public static final String ONE_COPY = "Tollgate-One-Copy";
 
-||||||| constructed merge base
-=======
-    /** A header that asks for an ETag which every copy with the same bytes shares. */
-    public static final String WANT_DIGEST = "Tollgate-Digest";
-
->>>>>>> 55539368
     /** Those that are passed on from hop to hop. */
-<<<<<<< HEAD
     private static final List<String> HEADERS = List.of(
             "Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", ONE_COPY);
-||||||| constructed merge base
-    private static final List<String> HEADERS =
-            List.of("Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since");
-=======
-    private static final List<String> HEADERS = List.of(
-            "Range", "If-Range", "If-Match", "If-None-Match", "If-Modified-Since", "If-Unmodified-Since", WANT_DIGEST);
->>>>>>> 55539368
 
     public static Read of(HttpServerRequest request, ReadRoute route, String path) {
         Map<String, String> headers = new HashMap<>();
@@ -48,7 +33,6 @@ public record Read(ReadRoute route, String path, Map<String, String> headers, bo
         }
         return new Read(route, path, headers, request.method().equals(HttpMethod.HEAD));
     }
-<<<<<<< HEAD
 
     /** In place of its own range and conditions, which that version has met. */
     Read ofVersion(String etag, String range) {
@@ -61,13 +45,4 @@ public record Read(ReadRoute route, String path, Map<String, String> headers, bo
         more.put(ONE_COPY, "1");
         return new Read(route, path, more, headOnly);
     }
-||||||| constructed merge base
-=======
-
-    public Read wantingDigest() {
-        Map<String, String> more = new HashMap<>(headers);
-        more.put(WANT_DIGEST, "sha-256");
-        return new Read(route, path, more, headOnly);
-    }
->>>>>>> 55539368
 }

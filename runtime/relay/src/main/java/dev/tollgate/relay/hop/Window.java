@@ -52,18 +52,10 @@ final class Window {
 
     private final Pace pacer;
     private final Set<Share> waiting = new LinkedHashSet<>();
-<<<<<<< HEAD
-    private Mark sent = new Mark(0, 0);
-    private Mark confirmed = sent;
-||||||| constructed merge base
-    private long sentBytes;
-    private long confirmedBytes;
-=======
     private final RecentLeast recent = new RecentLeast();
     private double statedRoundTripS;
-    private long sentBytes;
-    private long confirmedBytes;
->>>>>>> 55539368
+    private Mark sent = new Mark(0, 0);
+    private Mark confirmed = sent;
     private double quickestReceiptS = Double.POSITIVE_INFINITY;
 
     Window(Pace pacer) {
@@ -171,14 +163,8 @@ final class Window {
 
     private void confirm(Write write, double nowS) {
         quickestReceiptS = Math.min(quickestReceiptS, nowS - write.atS);
-<<<<<<< HEAD
-        if (write.end.bytes > confirmed.bytes) {
-||||||| constructed merge base
-        if (write.end > confirmedBytes) {
-=======
         recent.hear(nowS - write.atS, nowS);
-        if (write.end > confirmedBytes) {
->>>>>>> 55539368
+        if (write.end.bytes > confirmed.bytes) {
             // If they were held up, they have only just crossed, and no second burst may follow them.
             pacer.countFrom(nowS - roundTripS(), sent.bytes - confirmed.bytes);
             confirmed = write.end;

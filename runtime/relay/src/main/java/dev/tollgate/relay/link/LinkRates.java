@@ -11,40 +11,39 @@ import org.jspecify.annotations.Nullable;
 
 /** The newest figures of each link that a relay has heard of, from the cluster or from other relays. Any thread may use it. */
 public final class LinkRates {
-<<<<<<< HEAD
     /**
      * One direction's rate in one version of the topology. A fenced cell may have made higher versions than its successor
      * ever heard of, so the successor's word comes first.
      *
      * @param amender the latest cell that is known to have had the version in force while it changed the topology. A relay
      *     of 0.4.0 sends none.
+     * @param roundTripS as the topology states it. A relay of 0.5.0 neither sends it nor passes it on.
      */
     public record Rate(
-            long version, double bytesPerS, @Nullable Integer amender) {
+            long version, double bytesPerS, @Nullable Integer amender, @Nullable Double roundTripS) {
         private static final Comparator<Rate> BY_AGE = Comparator.<Rate>comparingInt(
                         rate -> Math.max(rate.author(), Objects.requireNonNullElse(rate.amender, 0)))
                 .thenComparingInt(Rate::author)
                 .thenComparingLong(Rate::version);
 
         public Rate(long version, double bytesPerS) {
-            this(version, bytesPerS, null);
+            this(version, bytesPerS, null, null);
         }
 
         public boolean supersedes(Rate other) {
             return BY_AGE.compare(this, other) > 0;
         }
 
+        private Rate completedBy(Rate other) {
+            return roundTripS == null && version == other.version
+                    ? new Rate(version, bytesPerS, amender, other.roundTripS)
+                    : this;
+        }
+
         private int author() {
             return Amendment.authorOf(version);
         }
     }
-||||||| constructed merge base
-    /** One direction's rate in one version of the topology. */
-    public record Rate(long version, double bytesPerS) {}
-=======
-    /** One direction's rate and round trip in one version of the topology. */
-    public record Rate(long version, double bytesPerS, double roundTripS) {}
->>>>>>> 55539368
 
     private final Map<String, Rate> byLink = new ConcurrentHashMap<>();
     private final Map<String, Reserved> reservedByLink = new ConcurrentHashMap<>();
@@ -77,7 +76,7 @@ public final class LinkRates {
     }
 
     public void learn(String link, Rate rate) {
-        byLink.merge(link, rate, (known, told) -> told.supersedes(known) ? told : known);
+        byLink.merge(link, rate, (known, told) -> told.supersedes(known) ? told.completedBy(known) : known.completedBy(told));
     }
 
     /** It is 0 until one is known. */
@@ -89,7 +88,7 @@ public final class LinkRates {
     /** As the topology states it. It is 0 until one is known. */
     public double roundTripS(String link) {
         Rate rate = byLink.get(link);
-        return rate == null ? 0 : rate.roundTripS;
+        return rate == null || rate.roundTripS == null ? 0 : rate.roundTripS;
     }
 
     /** Those of them that are known. */

@@ -84,21 +84,6 @@ public record Exposure(
     }
 
     public List<ExposedFolder> at(String site) {
-<<<<<<< HEAD
         return folders.stream().filter(folder -> folder.site().equals(site)).toList();
-||||||| constructed merge base
-        return folders.stream()
-                .filter(folder -> folder.site().equals(site))
-                .map(folder -> ExposedFolder.ALL_TENANTS.equals(folder.tenants())
-                        ? new ExposedFolder(
-                                folder.name(), site, folder.path(), folder.allowedSites(), null, folder.immutable())
-                        : folder)
-                .toList();
-=======
-        return folders.stream()
-                .filter(folder -> folder.site().equals(site))
-                .map(folder -> ExposedFolder.ALL_TENANTS.equals(folder.tenants()) ? folder.openToAll() : folder)
-                .toList();
->>>>>>> 55539368
     }
 }
