@@ -56,8 +56,6 @@ final class OutgoingLink implements Window.Pace {
         }
     }
 
-    synchronized SpareScheduler.Claim claim(double rank) {
-        return scheduler.claim(rank);
     synchronized SpareScheduler.Claim claim(String tenant, double rank) {
         return scheduler.claim(tenant, rank);
     }
