@@ -4,15 +4,9 @@ import static dev.tollgate.relay.ThreeRelays.FAST_KBPS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-<<<<<<< HEAD
 import dev.tollgate.formats.Json;
 import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRoute;
-||||||| constructed merge base
-import dev.tollgate.testing.KnownBug;
-=======
-import dev.tollgate.formats.Json;
->>>>>>> 55539368
 import dev.tollgate.transport.ExposedFolder;
 import io.vertx.core.Vertx;
 import java.io.IOException;
@@ -69,7 +63,6 @@ class DifferingCopiesTest {
         assertThat(List.of(current, stale)).containsExactly(200, 412);
     }
 
-<<<<<<< HEAD
     @Test
     void aReadOverRoutesFromTwoDifferingCopiesKeepsToTheVersionThatItBeganWith() throws Exception {
         String path = "both/inputs/0/files/d/sum";
@@ -175,92 +168,6 @@ class DifferingCopiesTest {
         return Files.setLastModifiedTime(Files.writeString(root.resolve(file), contents), FIXED_TIME);
     }
 
-||||||| constructed merge base
-=======
-    @Test
-    void aReadOverRoutesFromTwoDifferingCopiesKeepsToTheVersionThatItBeganWith() throws Exception {
-        String path = "both/inputs/0/files/d/sum";
-        HttpResponse<byte[]> first = rig.get("c", path);
-        for (int i = 0; i < 6; i++) {
-            assertThat(rig.get("c", path, "If-Match", tagOf(first)).body()).isEqualTo(first.body());
-        }
-    }
-
-    @Test
-    void copiesOfTheSameBytesSatisfyOneIfMatch() throws Exception {
-        write("a/equal", "700000");
-        write("b/equal", "700000");
-        String tag = tagOf(rig.get("c", "both/inputs/0/files/d/equal"));
-        for (String query : List.of("from-a", "from-b")) {
-            assertThat(rig.get("c", query + "/inputs/0/files/d/equal", "If-Match", tag)
-                            .body())
-                    .asString()
-                    .isEqualTo("700000");
-        }
-    }
-
-    @Test
-    void aFileThatIsRewrittenWithItsOldTimeAndSizeIsANewVersion() throws Exception {
-        String path = "from-a/inputs/0/files/d/rewritten";
-        write("a/rewritten", "100000");
-        List<String> old =
-                List.of(tagOf(rig.get("c", path)), described("a", "rewritten").etag());
-        write("a/rewritten", "700000");
-        for (String tag : old) {
-            assertThat(rig.get("c", path, "If-Match", tag).statusCode()).isEqualTo(412);
-        }
-    }
-
-    @Test
-    void aRelayDescribesItsOwnCopyByADigestThatAReadOfOneCopyDoesWithout() throws Exception {
-        String digest =
-                HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest("700000".getBytes(UTF_8)));
-        CopyView copy = described("a", "sum");
-        assertThat(copy.etag()).endsWith("-" + digest + "\"");
-        assertThat(copy.identity()).isNotEqualTo(described("b", "sum").identity());
-        assertThat(currentTag).doesNotContain(digest);
-        assertThat(rig.get("a", "unknown/copies/d/sum").statusCode()).isGreaterThan(400);
-    }
-
-    @Test
-    void aDigestIsComputedOnceForEachVersion() throws Exception {
-        Path file = write("a/once", "700000");
-        FileStamps stamps = FileStamps.of(file);
-        Vertx vertx = Vertx.vertx();
-        try {
-            Digests digests = new Digests(vertx, 1 << 20);
-            String first = digests.of(file, stamps).await();
-            Files.delete(file);
-            assertThat(digests.of(file, stamps).await()).isEqualTo(first);
-        } finally {
-            vertx.close().await();
-        }
-    }
-
-    @Test
-    void aHopThatReachesATwinClustersRelayIsRefused(@TempDir Path twins) throws Exception {
-        try (ThreeRelays own = new ThreeRelays(twins, List.of(copy(twins, "a", "theirs")), 64)) {
-            Path file = twins.resolve("a.json");
-            Files.writeString(file, Files.readString(file).replace(ThreeRelays.CLUSTER_ID, "00000000000000b2"));
-            own.restart("a");
-            own.admit("from-a", FAST_KBPS, 60, "ac");
-            assertThat(own.get("c", AT_A).statusCode()).isEqualTo(421);
-        }
-    }
-
-    private static CopyView described(String site, String file) throws Exception {
-        return Json.parseReply(rig.get(site, "from-a/copies/d/" + file).body(), CopyView.class);
-    }
-
-    private static String tagOf(HttpResponse<byte[]> answer) {
-        return answer.headers().firstValue("ETag").orElseThrow();
-    }
-
-    private static Path write(String file, String contents) throws IOException {
-        return Files.setLastModifiedTime(Files.writeString(root.resolve(file), contents), FIXED_TIME);
-    }
-
->>>>>>> 55539368
     private static ExposedFolder copy(Path root, String site, String contents) throws IOException {
         Path folder = Files.createDirectory(root.resolve(site));
         Files.setLastModifiedTime(Files.writeString(folder.resolve("sum"), contents), FIXED_TIME);

@@ -25,7 +25,7 @@ class PermitsTest {
             new Placement.Reserved(Map.of(), Map.of("a>b", 8L)),
             0);
 
-    private final Permits permits = new Permits("b", 1, 100_000);
+    private final Permits permits = new Permits("b", 1, 100_000, new EndedReads(0));
 
     @Test
     void aReplacementGetsNoNewAllowanceForWhatItsPredecessorHasRead() {
@@ -70,7 +70,7 @@ class PermitsTest {
     @Test
     @KnownBug("NEW2328")
     void theSitesOfOneReplacementShareWhatItsLineHasLeft() {
-        Permits atC = new Permits("c", 1, 100_000);
+        Permits atC = new Permits("c", 1, 100_000, new EndedReads(0));
         read(routeOf("first", null), 8_000_000);
         read(halfAt("b", permits), 4_000_000);
         Permit.Route route = halfAt("c", atC);

@@ -10,7 +10,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RecentReadsTest {
     private static final long ALLOWANCE = 125;
 
-    private final RecentReads reads = new RecentReads();
+    private final RecentReads reads = new RecentReads(new EndedReads(1 << 20));
     private long charged;
 
     @Test

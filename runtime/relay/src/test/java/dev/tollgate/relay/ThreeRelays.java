@@ -144,18 +144,10 @@ final class ThreeRelays implements AutoCloseable {
                             FOUNDING,
                             peers,
                             security,
-<<<<<<< HEAD
-                            relay));
-            relays.put(site, Relay.start(file, heapBytes, LINE_WAIT_MS));
-||||||| constructed merge base
-                            relay));
-            relays.put(site, Relay.start(file, heapBytes));
-=======
                             relay,
                             null,
                             null));
-            relays.put(site, Relay.start(file, heapBytes));
->>>>>>> 55539368
+            relays.put(site, Relay.start(file, heapBytes, LINE_WAIT_MS));
         }
     }
 

@@ -59,7 +59,6 @@ class WindowTest {
         }
     }
 
-<<<<<<< HEAD
     /** Another read's receipts vouch for the link, though what the stalled ones wrote still waits to cross it. */
     @Test
     @KnownBug("KN43")
@@ -79,8 +78,6 @@ class WindowTest {
         assertThat(leftBytes).isLessThanOrEqualTo(200_000 + 65_536);
     }
 
-||||||| constructed merge base
-=======
     @ParameterizedTest
     @CsvSource({"0.16, 0.16", "0.9, 0.2"})
     void aWindowFollowsALongerPathUpToTheTopologysRoundTrip(double receiptS, double believedS) {
@@ -94,7 +91,6 @@ class WindowTest {
         assertThat(window.roundTripS()).isCloseTo(believedS, within(1e-9));
     }
 
->>>>>>> 55539368
     private static double burstBytes(double bytesPerS) {
         return Math.max(65_536, 0.1 * bytesPerS);
     }
