@@ -32,7 +32,10 @@ public final class WholeGossip {
                 offer.draining(),
                 putIfAny(offer.standing(), lines, known.standing()),
                 offer.term(),
-                putIfAny(offer.promised(), lines, known.promised()));
+                putIfAny(offer.promised(), lines, known.promised()),
+                putIfAny(offer.stranded(), lines, known.stranded()),
+                offer.newerThan(),
+                null);
     }
 
     private static Message.Demand complete(Message.Demand demand, Message.Demand known) {
@@ -47,7 +50,9 @@ public final class WholeGossip {
                 warm,
                 demand.term(),
                 putIfAny(demand.lacking(), lines, known.lacking()),
-                demand.held());
+                demand.held(),
+                demand.newerThan(),
+                null);
     }
 
     private static long @Nullable [] putIfAny(

@@ -28,9 +28,10 @@ final class Inheritance {
 
     private int uncommitted;
 
-    // By move. They go to every cell, and change only with a commit.
+    // They go to every cell, and change only with a commit. The arrays are by move.
     private long[] ownUse = {};
     private long[] ownReserved = {};
+    private List<Message.SignedOver> signedOver = List.of();
     private @Nullable LedgerView countedIn;
 
     Inheritance(LeaderContext context) {
@@ -87,16 +88,12 @@ final class Inheritance {
     @SuppressWarnings("ReferenceEquality")
     Message.Status status(Lineage.@Nullable Mark seen) {
         LedgerView ledger = states.ledger();
-<<<<<<< HEAD
-        List<Message.SignedOver> signedOver = Handover.signedOverFrom(ledger);
-||||||| constructed merge base
-=======
         if (countedIn != ledger) {
             countedIn = ledger;
             ownUse = byMove(Handover::ownUse);
             ownReserved = byMove(Handover::ownReserved);
+            signedOver = Handover.signedOverFrom(ledger);
         }
->>>>>>> 55539368
         return new Message.Status(
                 ledger.progress().lineage(),
                 ledger.lastSeq(),

@@ -1,5 +1,7 @@
 package dev.tollgate.admission.liveness;
 
+import java.util.Deque;
+import java.util.ArrayDeque;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -30,6 +32,9 @@ public final class StallDetector {
     /** By silent cell, for its quotas and pools. */
     private final Map<Integer, Integer> silentOwnerReviews = new HashMap<>();
 
+    /** The times of the last reviews in which others answered promptly, as many as show that something is down. */
+    private final Deque<Long> promptReviews = new ArrayDeque<>();
+
     private long reviewedAt;
     private long stalledAt = Timeline.LONG_AGO;
     private int promptEchoes;
@@ -58,34 +63,18 @@ public final class StallDetector {
         if (time.now() - reviewedAt > period + STALL || lateEchoes > promptEchoes || queueDelay > STALL) {
             stalledAt = time.now();
         }
-<<<<<<< HEAD
-        for (int resource = 0; resource < states.count(); resource++) {
-            ResourceState state = states.get(resource);
-            if (state.reachable() && !state.ownerSilent() && state.stranded() == 0) {
-                if (!silentReviews.isEmpty()) {
-                    silentReviews.remove(resource);
-                }
-            } else if (promptEchoes > lateEchoes) {
-                silentReviews.merge(resource, 1, Integer::sum);
-            }
-||||||| constructed merge base
-        for (int resource = 0; resource < states.count(); resource++) {
-            ResourceState state = states.get(resource);
-            if (state.reachable() && !state.ownerSilent()) {
-                if (!silentReviews.isEmpty()) {
-                    silentReviews.remove(resource);
-                }
-            } else if (promptEchoes > lateEchoes) {
-                silentReviews.merge(resource, 1, Integer::sum);
-            }
-=======
         for (ResourceState state : states.sitesAndLinks()) {
             count(silentReviews, state.index, !state.reachable() || state.ownerSilent());
         }
         for (int cell = 0; cell < states.estate().cellCount(); cell++) {
             ResourceState[] owned = states.ownedBy(cell);
             count(silentOwnerReviews, cell, owned.length > 0 && owned[0].ownerSilent());
->>>>>>> 55539368
+        }
+        if (promptEchoes > lateEchoes) {
+            promptReviews.add(time.now());
+            if (promptReviews.size() > REVIEWS_UNTIL_DOWN) {
+                promptReviews.remove();
+            }
         }
         reviewedAt = time.now();
         promptEchoes = 0;
@@ -100,6 +89,12 @@ public final class StallDetector {
         }
     }
 
+    /** Room that is stranded with a silent cell goes by its age, since there may be too many quotas to count reviews for. */
+    private boolean isDown(ResourceState state) {
+        return silentReviewsOf(state) >= REVIEWS_UNTIL_DOWN
+                || (promptReviews.size() == REVIEWS_UNTIL_DOWN && state.strandedSince() <= promptReviews.element());
+    }
+
     private int silentReviewsOf(ResourceState state) {
         return state.rule == LoanRule.SITE_OR_LINK
                 ? silentReviews.getOrDefault(state.index, 0)
@@ -112,7 +107,6 @@ public final class StallDetector {
         return stalled
                 && (unreachable.blockedBy().isEmpty()
                         || unreachable.blockedBy().stream()
-                                .anyMatch(blocker ->
-                                        silentReviewsOf(states.named(blocker.resource())) < REVIEWS_UNTIL_DOWN));
+                                .anyMatch(blocker -> !isDown(states.named(blocker.resource()))));
     }
 }

@@ -15,14 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-<<<<<<< HEAD
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
-||||||| constructed merge base
-=======
 import java.util.stream.IntStream;
->>>>>>> 55539368
 import org.jspecify.annotations.Nullable;
 
 /** The borrower's end of a {@link Loan}. It says what it needs, logs what it is lent, and returns what it may not keep idle. */
@@ -113,7 +106,9 @@ public final class BorrowedLoan extends Loan {
     @Override
     void recount(ResourceState resource) {
         Message.Offer offer = offerFor(resource);
-        resource.setStranded(strandedIn(offer, resource.line));
+        resource.setStranded(
+                offer == null || offer.stranded() == null ? 0 : offer.stranded()[resource.line],
+                context.time().now());
         resource.setMayBeDraining(!isWithinCapacity(resource));
         resource.setBorrowed(
                 outstanding(resource),
@@ -126,17 +121,6 @@ public final class BorrowedLoan extends Loan {
         }
     }
 
-<<<<<<< HEAD
-    private static long strandedIn(Message.@Nullable Offer offer, int line) {
-        return offer == null || offer.stranded() == null ? 0 : offer.stranded()[line];
-    }
-
-    /** The earlier offer is null unless it is of the same version, and named the same resources as draining. */
-    void hear(Message.Offer offer, Message.@Nullable Offer earlier) {
-||||||| constructed merge base
-    /** The earlier offer is null unless it is of the same version, and named the same resources as draining. */
-    void hear(Message.Offer offer, Message.@Nullable Offer earlier) {
-=======
     @Override
     void takeUpEstate() {
         super.takeUpEstate();
@@ -145,7 +129,6 @@ public final class BorrowedLoan extends Loan {
 
     /** Takes the owner's whole offer, in which those lines may have changed, or any if they are null. */
     void hear(Message.Offer offer, int @Nullable [] changed) {
->>>>>>> 55539368
         Message.Grant grant = offer.term();
         // No counter may be logged without the write-off that came with it.
         if (grant != null
@@ -165,43 +148,9 @@ public final class BorrowedLoan extends Loan {
         }
         boolean renewed = grant != null && term.takeUp(grant.request());
         review();
-<<<<<<< HEAD
-        ResourceState[] resources = resources();
-        Map<Integer, Message.Sought> sought = offer.sought() == null
-                ? Map.of()
-                : offer.sought().stream().collect(Collectors.toMap(Message.Sought::line, hold -> hold));
-        for (int line = 0; line < Math.min(resources.length, offer.lent().length); line++) {
-            ResourceState resource = resources[line];
-            raiseLent(resource, offer.lent()[line]);
-            resource.setStranded(strandedIn(offer, line));
-            if (resource.sought() != null || (!sought.isEmpty() && sought.containsKey(line))) {
-                resource.setSought(sought.get(line));
-                resource.touch();
-            }
-            resource.setOthersHold(
-                    offer.holds() == null ? Message.Hold.NONE : offer.holds().getOrDefault(line, Message.Hold.NONE));
-            resource.setOwnerHolds(offer.holding() != null && offer.holding().contains(line));
-            if (earlier == null
-                    || earlier.usedByOthers()[line] != offer.usedByOthers()[line]
-                    || resource.hasLostWorkers()) {
-                recount(resource);
-            }
-||||||| constructed merge base
-        ResourceState[] resources = resources();
-        for (int line = 0; line < Math.min(resources.length, offer.lent().length); line++) {
-            ResourceState resource = resources[line];
-            raiseLent(resource, offer.lent()[line]);
-            resource.setOwnerHolds(offer.holding() != null && offer.holding().contains(line));
-            if (earlier == null
-                    || earlier.usedByOthers()[line] != offer.usedByOthers()[line]
-                    || resource.hasLostWorkers()) {
-                recount(resource);
-            }
-=======
         hearEach(changed, offer.lent().length, resource -> {
             raiseLent(resource, offer.lent()[resource.line]);
             recount(resource);
->>>>>>> 55539368
             if (resource.onLoan() > resource.need() && surplus(resource, offer) > 0) {
                 resource.touch();
             }
@@ -235,64 +184,6 @@ public final class BorrowedLoan extends Loan {
         }
     }
 
-<<<<<<< HEAD
-    Message.Demand demand() {
-        ResourceState[] resources = resources();
-        Loans committed = states.ledger().loans();
-        long[] returned = new long[resources.length];
-        long[] need = new long[resources.length];
-        long[] lacking = new long[resources.length];
-        long[] held = null;
-        boolean[] warm = new boolean[resources.length];
-        List<Message.Awaited> awaited = new ArrayList<>(0);
-        Map<Integer, List<Message.Ending>> endings = new TreeMap<>();
-        Map<Integer, Message.Hold> holds = new TreeMap<>();
-        needAsked = new long[resources.length];
-        for (ResourceState resource : resources) {
-            returned[resource.line] = committed.returned(resource.index, states.cell());
-            need[resource.line] = resource.need();
-            lacking[resource.line] = resource.lacking();
-            needAsked[resource.line] = resource.lacking() > 0 ? resource.need() : 0;
-            warm[resource.line] = isWarm(resource);
-            if (resource.held() > 0 && resource.rule.isPool()) {
-                held = held == null ? new long[resources.length] : held;
-                held[resource.line] = resource.held();
-            }
-            if (!resource.ownHold().isEmpty()) {
-                holds.put(resource.line, resource.ownHold());
-            }
-            if (resource.awaited() != null) {
-                awaited.add(resource.awaited());
-            }
-            if (!resource.endings().isEmpty()) {
-                endings.put(resource.line, resource.endings());
-                resource.setEndings(List.of());
-            }
-||||||| constructed merge base
-    Message.Demand demand() {
-        ResourceState[] resources = resources();
-        Loans committed = states.ledger().loans();
-        long[] returned = new long[resources.length];
-        long[] need = new long[resources.length];
-        long[] lacking = new long[resources.length];
-        long[] held = null;
-        boolean[] warm = new boolean[resources.length];
-        List<Message.Awaited> awaited = new ArrayList<>(0);
-        needAsked = new long[resources.length];
-        for (ResourceState resource : resources) {
-            returned[resource.line] = committed.returned(resource.index, states.cell());
-            need[resource.line] = resource.need();
-            lacking[resource.line] = resource.lacking();
-            needAsked[resource.line] = resource.lacking() > 0 ? resource.need() : 0;
-            warm[resource.line] = isWarm(resource);
-            if (resource.held() > 0 && resource.rule.isPool()) {
-                held = held == null ? new long[resources.length] : held;
-                held[resource.line] = resource.held();
-            }
-            if (resource.awaited() != null) {
-                awaited.add(resource.awaited());
-            }
-=======
     Message.Demand demand(Receipts.Span span) {
         Message.Demand demand = demand(told, span, term.request(this::needsTerm, this::standingPins));
         int[] lines = demand.lines();
@@ -314,31 +205,16 @@ public final class BorrowedLoan extends Loan {
         boolean[] warm = new boolean[warmth.length];
         for (int place = 0; place < warm.length; place++) {
             warm[place] = warmth[place] > 0;
->>>>>>> 55539368
         }
         return new Message.Demand(
                 changed.column(RETURNED),
                 changed.column(NEED),
                 warm,
-<<<<<<< HEAD
-                term.request(this::needsTerm, this::standingPins),
-                lacking,
-                awaited.isEmpty() ? null : awaited,
-                held,
-                context.peers().known(),
-                endings.isEmpty() ? null : endings,
-                holds.isEmpty() ? null : holds);
-||||||| constructed merge base
-                term.request(this::needsTerm, this::standingPins),
-                lacking,
-                awaited.isEmpty() ? null : awaited,
-                held);
-=======
                 request,
                 changed.column(LACKING),
                 null,
+                context.peers().known(),
                 changed.lines);
->>>>>>> 55539368
     }
 
     private boolean needsTerm() {

@@ -41,7 +41,7 @@ public final class CellLoans {
         lender = new Lender(context, lent);
         kept = new KeptLoans(context, this::from, this::coverChanged);
         cosigners = new Cosigners(context, this::from);
-        signOvers = new SignOvers(context, this::from, () -> onCoverChange.run());
+        signOvers = new SignOvers(context, this::from, this::coverChanged);
         takeUpEstate();
     }
 
@@ -64,13 +64,7 @@ public final class CellLoans {
         List<Peer> peers = context.peers().all();
         for (Peer peer : peers.subList(lent.size(), peers.size())) {
             lent.add(new LentLoan(context, peer, lender::recount));
-<<<<<<< HEAD
-            borrowed.add(new BorrowedLoan(context, peer, signOvers, () -> onCoverChange.run()));
-||||||| constructed merge base
-            borrowed.add(new BorrowedLoan(context, peer, () -> onCoverChange.run()));
-=======
-            borrowed.add(new BorrowedLoan(context, peer, this::coverChanged));
->>>>>>> 55539368
+            borrowed.add(new BorrowedLoan(context, peer, signOvers, this::coverChanged));
         }
         lent.forEach(Loan::takeUpEstate);
         borrowed.forEach(Loan::takeUpEstate);
@@ -94,7 +88,6 @@ public final class CellLoans {
                 .toList();
     }
 
-<<<<<<< HEAD
     /** All whose owners must grant the pin of a long lease. */
     public List<BorrowedLoan> thatPin(HeldLease lease) {
         return Stream.concat(behind(lease.claims()).stream(), lendersThatMustPin(lease).stream())
@@ -111,12 +104,7 @@ public final class CellLoans {
                         .toList();
     }
 
-    /** The peer's gossip has just replaced {@code earlier}. */
-||||||| constructed merge base
-    /** The peer's gossip has just replaced {@code earlier}. */
-=======
     /** The gossip, as it came, has just replaced {@code earlier} as the peer's latest. */
->>>>>>> 55539368
     public void hear(Message.Gossip gossip, Message.@Nullable Gossip earlier) {
         Message.Gossip whole = requireNonNull(context.peers().get(gossip.cell()).latest());
         to(gossip.cell()).hear(whole.asBorrower(), gossip.asBorrower().lines());

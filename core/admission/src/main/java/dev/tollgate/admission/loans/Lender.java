@@ -2,24 +2,15 @@ package dev.tollgate.admission.loans;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Overdraft;
-<<<<<<< HEAD
 import dev.tollgate.admission.state.Peers;
-||||||| constructed merge base
-=======
 import dev.tollgate.admission.state.Receipts;
->>>>>>> 55539368
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
-<<<<<<< HEAD
 import dev.tollgate.ledger.Custody;
-import dev.tollgate.ledger.LedgerView;
-||||||| constructed merge base
-import dev.tollgate.ledger.LedgerView;
-=======
->>>>>>> 55539368
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Resource;
 import java.util.ArrayList;
@@ -28,7 +19,6 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,9 +40,11 @@ final class Lender {
     private static final int ALLOWANCE = 2;
     private static final int STANDING = 3;
     private static final int PROMISED = 4;
+    private static final int STRANDED = 5;
 
     private final ResourceStates states;
     private final Peers peers;
+    private final Timeline time;
     private final List<LentLoan> loans;
     private final StandingLoans standing;
 
@@ -68,6 +60,7 @@ final class Lender {
     Lender(LeaderContext context, List<LentLoan> loans) {
         states = context.states();
         peers = context.peers();
+        time = context.time();
         this.loans = loans;
         standing = new StandingLoans(context, loans);
     }
@@ -85,25 +78,20 @@ final class Lender {
         long used = resource.withheld();
         long stranded = withholdsBlindly(resource) ? used : 0;
         long tentative = 0;
-        Message.Hold holds = Message.Hold.NONE;
         for (LentLoan loan : loans) {
-            holds = holds.plus(loan.hold(resource));
             lent += loan.outstanding(resource);
             used += loan.use(resource);
             stranded += loan.stranded(resource);
             tentative += loan.tentativeUse(resource);
         }
-<<<<<<< HEAD
         resource.setLent(lent, used, tentative);
-        resource.setStranded(stranded);
-        resource.setOthersHold(holds);
-        noteAwaited(resource);
-        resource.setEndings(
-                resource.sought() == null
-                        ? List.of()
-                        : loans.stream()
-                                .flatMap(loan -> loan.endings(resource).stream())
-                                .toList());
+        resource.setStranded(stranded, time.now());
+        if (tentative > 0) {
+            // A booking here may be waiting for a borrower to give way, so all gossip has it reviewed.
+            loans.forEach(loan -> loan.hearAgain(resource.line));
+        }
+        mayBeDraining.set(resource.line);
+        offersMayHaveChanged(resource);
     }
 
     /** Whether a cell that may still use it under a former owner has not said how much. */
@@ -111,13 +99,6 @@ final class Lender {
         return resource.withheld() > 0
                 && (states.ledger().custody().withheld(resource.index) == Custody.EVERYTHING
                         || peers.all().stream().anyMatch(peer -> peer.silent() && !peers.isFenced(peer.cell)));
-||||||| constructed merge base
-        resource.setLent(lent, used, stranded);
-        noteAwaited(resource);
-=======
-        resource.setLent(lent, used, stranded);
-        mayBeDraining.set(resource.line);
-        offersMayHaveChanged(resource);
     }
 
     private void offersMayHaveChanged(ResourceState resource) {
@@ -127,7 +108,6 @@ final class Lender {
             loan.told.mayHaveChanged(resource.line);
             loan.told.mayHaveChanged(siteLine);
         }
->>>>>>> 55539368
     }
 
     /**
@@ -154,9 +134,7 @@ final class Lender {
         long keptBack = setStandingLevels(resource);
         if (inShortage(resource)) {
             for (LentLoan loan : loans) {
-                if (loan.outstanding(resource) > loan.use(resource)
-                        || queue.contains(loan)
-                        || isToGiveWay(loan, resource)) {
+                if (loan.outstanding(resource) > loan.use(resource) || queue.contains(loan)) {
                     loan.peer.hurry();
                 }
             }
@@ -177,78 +155,6 @@ final class Lender {
         }
     }
 
-<<<<<<< HEAD
-    Message.Offer offerTo(LentLoan loan) {
-        ResourceState[] resources = loan.resources();
-        LedgerView ledger = states.ledger();
-        long[] lent = new long[resources.length];
-        long[] usedByOthers = new long[resources.length];
-
-        long[] promised = new long[resources.length];
-        long[] stranded = null;
-        long[] floats = allowances.clone();
-        long[] levels = standingLevels.clone();
-        boolean anyStanding = false;
-        List<Integer> holding = new ArrayList<>(0);
-        List<Message.Sought> sought = new ArrayList<>(0);
-        Map<Integer, Message.Hold> holds = new TreeMap<>();
-        for (ResourceState resource : resources) {
-            Message.Hold others = holdsBeside(loan, resource);
-            if (!others.isEmpty()) {
-                holds.put(resource.line, others);
-            }
-            long ownUse = resource.reserved() + resource.earmarked() + wanted(resource, loan);
-            promised[resource.line] = resource.capacity() - resource.spare();
-            lent[resource.line] = ledger.loans().lent(resource.index, loan.peer.cell);
-            usedByOthers[resource.line] =
-                    Math.max(0, ownUse + resource.usedByOthers() - loan.use(resource) - yieldedTo(loan, resource));
-
-            if (resource.stranded() > 0) {
-                stranded = stranded == null ? new long[resources.length] : stranded;
-                stranded[resource.line] = resource.stranded();
-            }
-            if (loan.overcountsReturns(resource)) {
-                // It may keep nothing idle until its own counter has caught up.
-                floats[resource.line] = 0;
-                levels[resource.line] = 0;
-            }
-            anyStanding |= levels[resource.line] > 0;
-            boolean itsHold = resource.ownerHolds() && resource.awaitedBy() == loan.peer.cell;
-            if (itsHold) {
-                holding.add(resource.line);
-            }
-            Message.Sought hold = resource.sought();
-            if (hold != null && loan.outstanding(resource) > 0) {
-                // Held room that is still out on loan is not in usedByOthers.
-                long lacking = hold.amount() == 0 || itsHold
-                        ? 0
-                        : hold.amount() + Math.max(0, resource.held() - resource.spare());
-                sought.add(new Message.Sought(resource.line, lacking, hold.value(), hold.allowance()));
-            }
-        }
-||||||| constructed merge base
-    Message.Offer offerTo(LentLoan loan) {
-        ResourceState[] resources = loan.resources();
-        LedgerView ledger = states.ledger();
-        long[] lent = new long[resources.length];
-        long[] usedByOthers = new long[resources.length];
-
-        long[] promised = new long[resources.length];
-        boolean anyStanding = false;
-        List<Integer> holding = new ArrayList<>(0);
-        for (ResourceState resource : resources) {
-            long ownUse = resource.reserved() + resource.earmarked() + wanted(resource, loan);
-            promised[resource.line] = resource.capacity() - resource.spare();
-            lent[resource.line] = ledger.loans().lent(resource.index, loan.peer.cell);
-            usedByOthers[resource.line] =
-                    Math.max(0, ownUse + resource.usedByOthers() - loan.use(resource) - yieldedTo(loan, resource));
-
-            anyStanding |= standingLevels[resource.line] > 0;
-            if (resource.ownerHolds() && resource.awaitedBy() == loan.peer.cell) {
-                holding.add(resource.line);
-            }
-        }
-=======
     Message.Offer offerTo(LentLoan loan, Receipts.Span span) {
         return offerTo(loan, span, loan.told, mayBeDraining);
     }
@@ -262,58 +168,16 @@ final class Lender {
 
     private Message.Offer offerTo(LentLoan loan, Receipts.Span span, ToldLines table, BitSet draining) {
         ToldLines.Selection changed = table.select(span, line -> offer(loan, loan.resources()[line], table));
->>>>>>> 55539368
         return new Message.Offer(
-<<<<<<< HEAD
-                lent,
-                usedByOthers,
-                floats,
-                drainingLines(ledger),
-                anyStanding ? levels : null,
-||||||| constructed merge base
-                lent,
-                usedByOthers,
-                allowances.clone(),
-                drainingLines(ledger),
-                anyStanding ? standingLevels.clone() : null,
-=======
                 changed.column(LENT),
                 changed.column(USED_BY_OTHERS),
                 changed.column(ALLOWANCE),
                 drainingLines(draining),
                 changed.column(STANDING),
->>>>>>> 55539368
                 loan.grant(),
-<<<<<<< HEAD
-                promised,
-                holding.isEmpty() ? null : holding,
-                stranded,
-                peers.useToldAfter(loan.peer.cell),
-                sought.isEmpty() ? null : sought,
-                holds.isEmpty() ? null : holds);
-    }
-
-    private boolean isToGiveWay(LentLoan loan, ResourceState resource) {
-        return loan.hold(resource).amount() > 0 && holdsBeside(loan, resource).passing() > 0;
-    }
-
-    /** Of all other cells. Their amount is what that borrower is told to be in use for their sake. */
-    private Message.Hold holdsBeside(LentLoan loan, ResourceState resource) {
-        Message.Hold own = resource.ownHold();
-        if (own.isEmpty() && resource.othersHold().isEmpty()) {
-            return own;
-        }
-        long held = Math.min(resource.heldAgainst(loan.peer.cell), resource.spare() - resource.lacking());
-        long passing = Math.min(own.passing(), resource.lacking() - Math.max(0, resource.spare()));
-        return loans.stream()
-                .filter(other -> !other.equals(loan))
-                .map(other -> other.hold(resource))
-                .reduce(own.with(Math.max(0, held), Math.max(0, passing)), Message.Hold::plus);
-||||||| constructed merge base
-                promised,
-                holding.isEmpty() ? null : holding);
-=======
                 changed.column(PROMISED),
+                changed.column(STRANDED),
+                peers.useToldAfter(loan.peer.cell),
                 changed.lines);
     }
 
@@ -327,9 +191,13 @@ final class Lender {
         table.set(line, LENT, states.ledger().loans().lent(resource.index, loan.peer.cell));
         // Past half, even a quote or a first query should know. Below it, a query that does not fit finds out by
         // asking.
-        table.set(line, USED_BY_OTHERS, concerned || usedByOthers > resource.capacity() / 2 ? usedByOthers : 0);
-        table.set(line, ALLOWANCE, concerned ? allowances[line] : 0);
-        table.set(line, STANDING, loan.standing(resource));
+        boolean isTold = concerned || usedByOthers > resource.capacity() / 2;
+        table.set(line, USED_BY_OTHERS, isTold ? usedByOthers : 0);
+        table.set(line, STRANDED, isTold ? resource.stranded() : 0);
+        // It may keep nothing idle until its own counter has caught up.
+        boolean mayKeepIdle = !loan.overcountsReturns(resource);
+        table.set(line, ALLOWANCE, concerned && mayKeepIdle ? allowances[line] : 0);
+        table.set(line, STANDING, mayKeepIdle ? loan.standing(resource) : 0);
         table.set(line, PROMISED, isSite ? resource.capacity() - resource.spare() : 0);
     }
 
@@ -339,7 +207,6 @@ final class Lender {
                 || loan.isWarm(resource)
                 || loan.outstanding(resource) > loan.standing(resource)
                 || (loan.follows(resource) && loan.need(resource) > 0);
->>>>>>> 55539368
     }
 
     /** What this cell lacks and could have. Of a site that is no more than it could have of the pools, or it would hide guaranteed cores. */

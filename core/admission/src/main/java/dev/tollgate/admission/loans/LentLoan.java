@@ -13,16 +13,7 @@ import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
 import java.util.Arrays;
-<<<<<<< HEAD
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
-||||||| constructed merge base
-import java.util.List;
-import java.util.Map;
-=======
 import java.util.BitSet;
->>>>>>> 55539368
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
@@ -33,14 +24,7 @@ final class LentLoan extends Loan {
     /** A borrower must log every write-off before it gets a new term, so ending pins must leave it the time to. */
     private static final long WRITE_OFF_GAP = 5 * Timeline.SECOND;
 
-    /** A borrower tells them once a second for as long as it is asked. */
-    private static final long ENDINGS_STAND = 3 * Timeline.SECOND;
-
-    private record Told(List<Message.Ending> endings, long at) {}
-
     private final Consumer<ResourceState> recount;
-    /** By line. */
-    private final Map<Integer, Told> told = new HashMap<>();
 
     private @Nullable TermRequest lastProposed;
     private long writtenOffAt = Timeline.LONG_AGO;
@@ -112,28 +96,6 @@ final class LentLoan extends Loan {
                 peer.hurry();
             });
         }
-<<<<<<< HEAD
-        ResourceState[] resources = resources();
-        Stream.of(demand, earlier)
-                .flatMap(said -> awaitedIn(said).stream())
-                .filter(wish -> wish.line() < resources.length)
-                .forEach(wish -> resources[wish.line()].touch());
-        if (demand.endings() != null) {
-            demand.endings().forEach((line, endings) -> {
-                if (line < resources.length) {
-                    told.put(line, new Told(endings, context.time().now()));
-                    resources[line].touch();
-                }
-            });
-        }
-||||||| constructed merge base
-        ResourceState[] resources = resources();
-        Stream.of(demand, earlier)
-                .flatMap(said -> awaitedIn(said).stream())
-                .filter(wish -> wish.line() < resources.length)
-                .forEach(wish -> resources[wish.line()].touch());
-=======
->>>>>>> 55539368
         Loans committed = states.ledger().loans();
         hearEach(changed, demand.need().length, resource -> {
             int line = resource.line;
@@ -141,24 +103,12 @@ final class LentLoan extends Loan {
                 // A deposed leader can hear of the return of what only its successor has lent.
                 raiseReturned(resource, Math.min(demand.returned()[line], committed.lent(resource.index, peer.cell)));
             }
-<<<<<<< HEAD
-            if (earlier == null
-                    || line >= earlier.need().length
-                    || earlier.need()[line] != demand.need()[line]
-                    || earlier.warm()[line] != demand.warm()[line]
-                    || !holdIn(earlier, line).equals(holdIn(demand, line))
-                    || resource.tentative() > 0) {
-||||||| constructed merge base
-            if (earlier == null
-                    || line >= earlier.need().length
-                    || earlier.need()[line] != demand.need()[line]
-                    || earlier.warm()[line] != demand.warm()[line]) {
-=======
             Stated now = new Stated(
                     demand.need()[line], demand.lacking() == null ? 0 : demand.lacking()[line], demand.warm()[line]);
-            if (!now.equals(stated[line])) {
+            // The borrower's count of its returns decides whether it may keep any idle.
+            told.mayHaveChanged(line);
+            if (!now.equals(stated[line]) || resource.tentative() > 0) {
                 stated[line] = now.equals(Stated.IDLE) ? Stated.IDLE : now;
->>>>>>> 55539368
                 resource.touch();
             }
         });
@@ -241,59 +191,6 @@ final class LentLoan extends Loan {
         return lacking == null ? 0 : Math.max(0, use(resource) - (need(resource) - lacking[resource.line]));
     }
 
-<<<<<<< HEAD
-    /** Only what has been lent can be held there, and only what has not is still lacking. */
-    Message.Hold hold(ResourceState resource) {
-        Message.Hold told = holdIn(demandFor(resource), resource.line);
-        if (told.isEmpty()) {
-            return told;
-        }
-        long unmet = Math.max(0, need(resource) - outstanding(resource));
-        return told.with(Math.max(0, told.amount() - unmet), Math.min(told.passing(), unmet));
-    }
-
-    private static Message.Hold holdIn(Message.@Nullable Demand demand, int line) {
-        return demand == null || demand.holds() == null
-                ? Message.Hold.NONE
-                : demand.holds().getOrDefault(line, Message.Hold.NONE);
-    }
-
-    Message.@Nullable Awaited awaited(ResourceState resource) {
-        for (Message.Awaited wish : awaitedIn(demandFor(resource))) {
-            if (wish.line() == resource.line) {
-                return wish;
-            }
-        }
-        return null;
-    }
-
-    private static List<Message.Awaited> awaitedIn(Message.@Nullable Demand demand) {
-        return demand == null || demand.awaited() == null ? List.of() : demand.awaited();
-    }
-
-    List<Message.Ending> endings(ResourceState resource) {
-        Told last = told.get(resource.line);
-        return last != null && context.time().now() - last.at < ENDINGS_STAND && use(resource) > 0
-                ? last.endings
-                : List.of();
-    }
-
-||||||| constructed merge base
-    Message.@Nullable Awaited awaited(ResourceState resource) {
-        for (Message.Awaited wish : awaitedIn(demandFor(resource))) {
-            if (wish.line() == resource.line) {
-                return wish;
-            }
-        }
-        return null;
-    }
-
-    private static List<Message.Awaited> awaitedIn(Message.@Nullable Demand demand) {
-        return demand == null || demand.awaited() == null ? List.of() : demand.awaited();
-    }
-
-=======
->>>>>>> 55539368
     boolean isWarm(ResourceState resource) {
         Message.Demand demand = demandFor(resource);
         return demand != null && demand.warm()[resource.line];
@@ -332,40 +229,20 @@ final class LentLoan extends Loan {
                 && context.time().now() - writtenOffAt >= WRITE_OFF_GAP
                 && (mayHoldPassedOn(granted, granted.pinned(states.estate(), clockMs))
                         || holdsMoreThan(
-<<<<<<< HEAD
-                                granted,
-                                granted.pinned(clockMs),
-||||||| constructed merge base
-                                granted.pinned(clockMs),
-=======
                                 granted,
                                 granted.pinned(states.estate(), clockMs),
->>>>>>> 55539368
                                 resource -> granted.lapses(
                                         resource.resource(), states.ledger().earliestDateMs())))) {
             writtenOffAt = context.time().now();
             proposeWriteOff(new Entry.WriteOff(peer.cell), () -> {});
         }
-<<<<<<< HEAD
+        IntToLongFunction shares = granted.standing(states.estate());
         // A loan that was signed over comes back at a fence only if its pins have run out.
         return (!granted.request().signedOver().isEmpty() && !granted.over(clockMs))
-                || mayHoldPassedOn(granted, granted.standing())
-||||||| constructed merge base
-        return mayHoldPassedOn(granted, granted.standing())
-=======
-        IntToLongFunction shares = granted.standing(states.estate());
-        return mayHoldPassedOn(granted, shares)
->>>>>>> 55539368
+                || mayHoldPassedOn(granted, shares)
                 || holdsMoreThan(
-<<<<<<< HEAD
-                        granted,
-                        granted.standing(),
-||||||| constructed merge base
-                        granted.standing(),
-=======
                         granted,
                         shares,
->>>>>>> 55539368
                         resource -> resource.rule.lapsesWithTheTerm() || granted.remainingMs(clockMs) > 0);
     }
 
@@ -377,13 +254,6 @@ final class LentLoan extends Loan {
         });
     }
 
-<<<<<<< HEAD
-    private boolean holdsMoreThan(Terms.Granted granted, Map<Integer, Long> amounts, Predicate<ResourceState> lapses) {
-        for (ResourceState resource : resources()) {
-||||||| constructed merge base
-    private boolean holdsMoreThan(Map<Integer, Long> amounts, Predicate<ResourceState> lapses) {
-        for (ResourceState resource : resources()) {
-=======
     private boolean holdsMoreThan(Terms.Granted granted, IntToLongFunction amounts, Predicate<ResourceState> lapses) {
         ResourceState[] resources = resources();
         boolean implied = granted.request().impliesShares();
@@ -392,20 +262,12 @@ final class LentLoan extends Loan {
         }
         for (int line = beyondShare.nextSetBit(0); line >= 0; line = beyondShare.nextSetBit(line + 1)) {
             ResourceState resource = resources[line];
->>>>>>> 55539368
             long outstanding = states.ledger().loans().outstanding(resource.index, peer.cell);
-<<<<<<< HEAD
-            if (outstanding > 0
-                    && outstanding > amounts.getOrDefault(resource.index, 0L)
-                    && lapses.test(resource)
-                    && !granted.isSignedOver(resource.index)) {
-||||||| constructed merge base
-            if (outstanding > 0 && outstanding > amounts.getOrDefault(resource.index, 0L) && lapses.test(resource)) {
-=======
             if (outstanding <= (implied ? resource.rule.standingShare(resource.resource(), states.estate()) : 0)) {
                 beyondShare.clear(line);
-            } else if (outstanding > amounts.applyAsLong(resource.index) && lapses.test(resource)) {
->>>>>>> 55539368
+            } else if (outstanding > amounts.applyAsLong(resource.index)
+                    && lapses.test(resource)
+                    && !granted.isSignedOver(resource.index)) {
                 return true;
             }
         }

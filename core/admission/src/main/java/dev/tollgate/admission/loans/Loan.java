@@ -46,7 +46,7 @@ public abstract sealed class Loan permits LentLoan, BorrowedLoan {
     /** Outlasts the owner's election. After that, it may have closed a site without the borrower's hearing of it. */
     static final long TRUST_TIME = 5 * Timeline.SECOND;
 
-    private static final int MOST_COLUMNS = 5;
+    private static final int MOST_COLUMNS = 6;
 
     /** What one end has heard of the other. */
     enum Contact {

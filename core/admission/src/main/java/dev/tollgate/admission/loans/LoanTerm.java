@@ -105,20 +105,16 @@ final class LoanTerm {
         return granted != null && granted.stamp() > stamp;
     }
 
-<<<<<<< HEAD
     boolean lists(int closed) {
         return granted != null
                 && granted.version() == states.version()
                 && granted.passedOn().contains(closed);
     }
 
-||||||| constructed merge base
-=======
     long endsAt() {
         return granted == null ? Timeline.LONG_AGO : granted.stamp() + Terms.TERM_MS * Timeline.MILLISECOND;
     }
 
->>>>>>> 55539368
     long safeUntil(HeldLease lease) {
         return granted == null
                 ? Timeline.LONG_AGO
@@ -210,15 +206,9 @@ final class LoanTerm {
                 clockMs,
                 pins,
                 context.calendar().dateMs(),
-<<<<<<< HEAD
                 signOvers.listedWith(owner.cell),
-                signOvers.awayFrom(owner.cell));
-||||||| constructed merge base
-                states.passedOnTo(owner.cell));
-=======
-                states.passedOnTo(owner.cell),
+                signOvers.awayFrom(owner.cell),
                 mayImplyShares());
->>>>>>> 55539368
         if (witnessed == null || asked.stamp() - witnessed.stamp >= ASK_PERIOD) {
             List<ClockReading> readings = context.agentClocks().readings();
             witnessed = readings.isEmpty() ? null : new Witnessed(readings, asked.stamp());

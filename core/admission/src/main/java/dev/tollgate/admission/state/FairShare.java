@@ -12,12 +12,6 @@ import java.util.Map;
 public final class FairShare {
     public static final int HELD_PER_FREE = 8;
 
-    /** A stall of the cell leaves even a modest tenant with up to this many queries that have waited long. */
-    private static final int FEW_QUERIES = 100;
-
-    /** Many tenants with few queries each can still flood a cell. */
-    private static final int CROWD = 5 * FEW_QUERIES;
-
     private static final class Holding {
         long amount;
     }
@@ -66,27 +60,6 @@ public final class FairShare {
     /** Whether {@link Backlog} blames the tenant for what is held. */
     public synchronized boolean isHeavy(String tenant, long modest) {
         Holding holding = byTenant.get(tenant);
-<<<<<<< HEAD:core/admission/src/main/java/dev/tollgate/admission/requests/FairShare.java
         return holding != null && Backlog.blames(holding.amount, total, byTenant.size(), modest);
-||||||| constructed merge base:core/admission/src/main/java/dev/tollgate/admission/requests/FairShare.java
-        return holding != null && 2 * holding.amount * byTenant.size() >= total;
-=======
-        return holding != null && isHeavy(holding.amount, total, byTenant.size());
-    }
-
-    private static boolean isHeavy(long held, long total, int tenants) {
-        return 2 * held * tenants >= total;
-    }
-
-    /** Where each query counts as one: whether the tenant has too few to be blamed for a delay, however long. */
-    public synchronized boolean hasFewQueries(String tenant) {
-        Holding holding = byTenant.get(tenant);
-        return holding == null || areFewQueries(holding.amount, total, byTenant.size());
-    }
-
-    /** The same, for a caller that keeps its own counts. */
-    public static boolean areFewQueries(long held, long total, int tenants) {
-        return held <= FEW_QUERIES && (total <= CROWD || !isHeavy(held, total, tenants));
->>>>>>> 55539368:core/admission/src/main/java/dev/tollgate/admission/state/FairShare.java
     }
 }

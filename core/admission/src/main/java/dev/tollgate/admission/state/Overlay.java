@@ -4,12 +4,8 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
 import java.util.List;
 import java.util.function.BiFunction;
-<<<<<<< HEAD
 import java.util.function.Predicate;
-||||||| constructed merge base
-=======
 import java.util.function.UnaryOperator;
->>>>>>> 55539368
 import org.jspecify.annotations.Nullable;
 
 /** A room in which altered copies stand in for some resources. It serves one plan, since the copies follow no change. */
@@ -53,13 +49,10 @@ final class Overlay implements Room {
     }
 
     static Room reaching(Room base, Predicate<ResourceState> answers) {
-        Overlay overlay = new Overlay(base, base.drainsAreOver());
-        for (int resource = 0; resource < base.count(); resource++) {
-            ResourceState state = base.get(resource);
+        return lazy(base, state -> {
             boolean reachable = answers.test(state);
-            overlay.copies[resource] = reachable == state.reachable() ? null : state.copyReachable(reachable);
-        }
-        return overlay;
+            return reachable == state.reachable() ? state : state.copyReachable(reachable);
+        });
     }
 
     @Override

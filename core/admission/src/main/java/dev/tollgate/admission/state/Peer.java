@@ -1,13 +1,10 @@
 package dev.tollgate.admission.state;
 
 import dev.tollgate.admission.Message;
-<<<<<<< HEAD
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-||||||| constructed merge base
-=======
 import dev.tollgate.admission.WholeGossip;
->>>>>>> 55539368
 import org.jspecify.annotations.Nullable;
 
 /** What a leader has heard from another cell, and when it next writes to it. */
@@ -18,17 +15,14 @@ public final class Peer {
     private Message.@Nullable Gossip latest;
     private long heardAt;
     private boolean silent;
-<<<<<<< HEAD
     /** Its latest gossip that this leader has heard, or heard of. */
     private Message.Sent known = Message.Sent.NOTHING;
 
+    /** The lines of this cell's resources that it needs some of. */
+    private final BitSet needed = new BitSet();
+
     private boolean usesRoom = true;
-    private long sentAt = Timeline.LONG_AGO;
-||||||| constructed merge base
-    private long sentAt = Timeline.LONG_AGO;
-=======
     private long quietUntil = Timeline.LONG_AGO;
->>>>>>> 55539368
     private boolean urgent;
     private long offeredVersion;
     private long offerAgainAt = Timeline.LONG_AGO;
@@ -59,20 +53,12 @@ public final class Peer {
 
     /** False if a later message has already been heard, or if this one builds on one that has not. */
     public boolean isNews(Message.Gossip gossip) {
-<<<<<<< HEAD
-        return latest == null || nameOf(gossip).follows(nameOf(latest));
-||||||| constructed merge base
-        return latest == null
-                || gossip.epoch() > latest.epoch()
-                || (gossip.epoch() == latest.epoch() && gossip.stamp() > latest.stamp());
-=======
-        return (latest == null || gossip.follows(latest.epoch(), latest.stamp()))
+        return (latest == null || gossip.name().follows(latest.name()))
                 && WholeGossip.canComplete(gossip, latest);
     }
 
-    public Message.@Nullable Receipt receipt() {
-        return latest == null ? null : new Message.Receipt(latest.epoch(), latest.stamp());
->>>>>>> 55539368
+    public Message.@Nullable Sent receipt() {
+        return latest == null ? null : latest.name();
     }
 
     void heard(Message.Gossip gossip, long now) {
@@ -82,9 +68,10 @@ public final class Peer {
         latest = WholeGossip.complete(gossip, latest);
         heardAt = now;
         silent = false;
-        heardOf(nameOf(gossip));
+        heardOf(gossip.name());
+        noteNeeds(gossip.asBorrower());
         Message.Status status = gossip.status();
-        usesRoom = isAny(gossip.asBorrower().need()) || (status != null && isAny(status.formerUse()));
+        usesRoom = !needed.isEmpty() || (status != null && isAny(status.formerUse()));
     }
 
     void heardOf(Message.Sent gossip) {
@@ -115,8 +102,15 @@ public final class Peer {
                 : latest == null ? Message.Sent.NOTHING : latest.asOwner().newerThan();
     }
 
-    private static Message.Sent nameOf(Message.Gossip gossip) {
-        return new Message.Sent(gossip.epoch(), gossip.stamp());
+    /** The demand may list only the lines that have changed, and the others still count. */
+    private void noteNeeds(Message.Demand demand) {
+        int[] lines = demand.lines();
+        if (lines == null) {
+            needed.clear();
+        }
+        for (int place = 0; place < demand.need().length; place++) {
+            needed.set(lines == null ? place : lines[place], demand.need()[place] > 0);
+        }
     }
 
     private static boolean isAny(long[] amounts) {

@@ -66,22 +66,7 @@ public final class Pins {
 
     public void remove(@Nullable HeldLease lease) {
         count(lease, -1);
-<<<<<<< HEAD
         if (lease != null && outlastsATerm(lease)) {
-            for (int resource : lease.claims().resources()) {
-                states.termOwnersOf(resource).forEach(ended::set);
-            }
-||||||| constructed merge base
-        if (lease != null
-                && mayBeNeededBy(lease)
-                && lease.deadlineMs() > states.ledger().clockMs() + Terms.TERM_MS) {
-            for (int resource : lease.claims().resources()) {
-                states.termOwnersOf(resource).forEach(ended::set);
-            }
-=======
-        if (lease != null
-                && mayBeNeededBy(lease)
-                && lease.deadlineMs() > states.ledger().clockMs() + Terms.TERM_MS) {
             noteEnded(lease.claims());
         }
     }
@@ -90,7 +75,6 @@ public final class Pins {
     public void noteEnded(Claims claims) {
         for (int resource : claims.resources()) {
             states.termOwnersOf(resource).forEach(ended::set);
->>>>>>> 55539368
         }
     }
 

@@ -36,21 +36,19 @@ public final class Receipts {
     private long wholeAt = Timeline.LONG_AGO;
     private boolean heardSinceWhole;
 
-    // Those of the gossip that brought the latest receipt.
-    private long peerEpoch = -1;
-    private long peerStamp;
+    /** The gossip that brought the latest receipt. */
+    private Message.Sent lastHeard = Message.Sent.NOTHING;
 
     /** Returns whether the sender is a new leader that lacks this one's gossip. */
     public boolean hear(Message.Gossip gossip, long ownEpoch) {
-        if (!gossip.follows(peerEpoch, peerStamp)) {
+        if (!gossip.name().follows(lastHeard)) {
             return false;
         }
-        boolean isNew = gossip.epoch() != peerEpoch;
-        peerEpoch = gossip.epoch();
-        peerStamp = gossip.stamp();
+        boolean isNew = gossip.epoch() != lastHeard.epoch();
+        lastHeard = gossip.name();
         heardSinceWhole = true;
         confirmed = false;
-        Message.Receipt receipt = gossip.receipt();
+        Message.Sent receipt = gossip.receipt();
         if (receipt != null && receipt.epoch() == ownEpoch && receipt.stamp() >= horizon) {
             confirmed = true;
             horizon = receipt.stamp();

@@ -2,12 +2,7 @@ package dev.tollgate.admission.state;
 
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Resource;
-<<<<<<< HEAD
-import java.util.List;
-||||||| constructed merge base
-=======
 import java.util.BitSet;
->>>>>>> 55539368
 import java.util.function.Consumer;
 
 /**
@@ -42,30 +37,6 @@ public final class ResourceState implements Cloneable {
     private long held;
     private long lastBookedAt = Timeline.LONG_AGO;
 
-<<<<<<< HEAD
-    // Room that an owner holds for a borrower's query. The borrower's waiting room asks, and the owner's agrees.
-    private Message.@Nullable Awaited awaited;
-    private int awaitedBy;
-    private boolean ownerHolds;
-
-    // What an owner's hold needs of its borrowers. The owner's waiting room asks, and theirs tell it when their queries
-    // end.
-    private Message.@Nullable Sought sought;
-    private List<Message.Ending> endings = List.of();
-
-    // What lets a query pass another cell's hold: from the waiting room, the bookings and the loans, in turn.
-    private Message.Hold ownHold = Message.Hold.NONE;
-    private long passing;
-    private Message.Hold othersHold = Message.Hold.NONE;
-
-||||||| constructed merge base
-    // Room that an owner holds for a borrower's query. The borrower's waiting room asks, and the owner's agrees.
-    private Message.@Nullable Awaited awaited;
-    private int awaitedBy;
-    private boolean ownerHolds;
-
-=======
->>>>>>> 55539368
     // From the probes.
     private long healthy = Long.MAX_VALUE;
     private long healthFellAt = Timeline.LONG_AGO;
@@ -78,13 +49,13 @@ public final class ResourceState implements Cloneable {
     private boolean ownerSilent;
     private boolean mayBeDraining;
     private long stranded;
+    private long strandedSince = Timeline.NEVER;
     private long tentative;
     private long overdraft;
 
     // Only in an overlay's copy: what counts as free whatever else holds, and whether there is nothing else.
     private long ownRoom;
     private boolean nothingElse;
-    private long mostYielded = Long.MAX_VALUE;
 
     ResourceState(
             int index, int line, Resource resource, boolean owned, Consumer<ResourceState> onChange, BitSet unfrozen) {
@@ -132,71 +103,6 @@ public final class ResourceState implements Cloneable {
         return held;
     }
 
-<<<<<<< HEAD
-    public Message.Hold ownHold() {
-        return ownHold.with(held, passing);
-    }
-
-    public Message.Hold othersHold() {
-        return othersHold;
-    }
-
-    public Message.@Nullable Awaited awaited() {
-        return awaited;
-    }
-
-    public int awaitedBy() {
-        return awaitedBy;
-    }
-
-    /** Whether the owner has agreed to hold what is awaited. */
-    public boolean ownerHolds() {
-        return ownerHolds;
-    }
-
-    /** If it is owned, the held room that the borrower cannot have. */
-    public long heldAgainst(int borrower) {
-        return ownerHolds && awaitedBy == borrower ? 0 : held;
-    }
-
-    public Message.@Nullable Sought sought() {
-        return sought;
-    }
-
-    /** Those of its borrowers if it is owned, and otherwise those that the owner has yet to be told. */
-    public List<Message.Ending> endings() {
-        return endings;
-    }
-
-    /** What would be free but for its owner's hold, or for another cell's query that a hold gives way to. */
-    public long yielded() {
-        long wanted = (owned || sought == null ? 0 : sought.amount()) + othersHold.passing();
-        return ownerSilent || wanted == 0
-                ? 0
-                : Math.max(0, Math.min(Math.min(wanted, mostYielded), attainable() - need()));
-    }
-
-||||||| constructed merge base
-    public Message.@Nullable Awaited awaited() {
-        return awaited;
-    }
-
-    public int awaitedBy() {
-        return awaitedBy;
-    }
-
-    /** Whether the owner has agreed to hold what is awaited. */
-    public boolean ownerHolds() {
-        return ownerHolds;
-    }
-
-    /** If it is owned, the held room that the borrower cannot have. */
-    public long heldAgainst(int borrower) {
-        return ownerHolds && awaitedBy == borrower ? 0 : held;
-    }
-
-=======
->>>>>>> 55539368
     public long lastBookedAt() {
         return lastBookedAt;
     }
@@ -248,6 +154,11 @@ public final class ResourceState implements Cloneable {
         return stranded;
     }
 
+    /** From when some of it has been stranded without a break, or {@link Timeline#NEVER}. */
+    public long strandedSince() {
+        return strandedSince;
+    }
+
     /** If it is an owned pool, its part of the site's {@link Overdraft}. That is neither booked nor lent. */
     public long overdraft() {
         return overdraft;
@@ -291,18 +202,12 @@ public final class ResourceState implements Cloneable {
     public long free() {
         return nothingElse && rule == LoanRule.SITE_OR_LINK
                 ? ownRoom
-<<<<<<< HEAD
-                : Math.max(ownRoom, Math.min(capacity(), attainable() - need() - yielded()));
-||||||| constructed merge base
-                : Math.max(ownRoom, Math.min(capacity(), attainable() - need()));
-=======
                 : Math.max(ownRoom, Math.min(capacity(), attainable() - need() - held));
     }
 
     /** What would be free if nothing were held. */
     public long unreserved() {
         return Math.max(0, attainable() - need());
->>>>>>> 55539368
     }
 
     /** Whether capacity or health has fallen below what is already earmarked. */
@@ -339,58 +244,6 @@ public final class ResourceState implements Cloneable {
         touch();
     }
 
-<<<<<<< HEAD
-    /** Only its rank counts. */
-    public void setOwnHold(Message.Hold hold) {
-        ownHold = hold;
-    }
-
-    public void setPassing(long amount) {
-        passing = amount;
-    }
-
-    public void setOthersHold(Message.Hold hold) {
-        if (!othersHold.equals(hold)) {
-            othersHold = hold;
-            touch();
-        }
-    }
-
-    public void setAwaited(Message.@Nullable Awaited wish, int byCell) {
-        awaited = wish;
-        awaitedBy = byCell;
-    }
-
-    public void setSought(Message.@Nullable Sought latest) {
-        sought = latest;
-    }
-
-    public void setEndings(List<Message.Ending> latest) {
-        endings = latest;
-    }
-
-    public void setOwnerHolds(boolean holds) {
-        if (ownerHolds != holds) {
-            ownerHolds = holds;
-            touch();
-        }
-    }
-
-||||||| constructed merge base
-    public void setAwaited(Message.@Nullable Awaited wish, int byCell) {
-        awaited = wish;
-        awaitedBy = byCell;
-    }
-
-    public void setOwnerHolds(boolean holds) {
-        if (ownerHolds != holds) {
-            ownerHolds = holds;
-            touch();
-        }
-    }
-
-=======
->>>>>>> 55539368
     public void setHealthy(long millicores, long now) {
         if (healthy != millicores) {
             healthFellAt = millicores < healthy ? now : healthFellAt;
@@ -405,20 +258,11 @@ public final class ResourceState implements Cloneable {
     }
 
     /** For a resource that the cell owns. */
-<<<<<<< HEAD
     public void setLent(long lent, long othersUse, long tentativeUse) {
         if (tentative != tentativeUse) {
             tentative = tentativeUse;
             touch();
         }
-||||||| constructed merge base
-    public void setLent(long lent, long othersUse, long withSilentCells) {
-        stranded = withSilentCells;
-=======
-    public void setLent(long lent, long othersUse, long withSilentCells) {
-        stranded = withSilentCells;
-        unfrozen.set(index);
->>>>>>> 55539368
         setLoans(lent, Long.MAX_VALUE, othersUse, false);
     }
 
@@ -427,8 +271,12 @@ public final class ResourceState implements Cloneable {
         setLoans(borrowed, ceiling, othersUse, silent);
     }
 
-    public void setStranded(long amount) {
-        stranded = amount;
+    public void setStranded(long amount, long now) {
+        if (stranded != amount) {
+            stranded = amount;
+            strandedSince = amount == 0 ? Timeline.NEVER : Math.min(strandedSince, now);
+            unfrozen.set(index);
+        }
     }
 
     public void setOverdraft(long amount) {
@@ -497,8 +345,6 @@ public final class ResourceState implements Cloneable {
         try {
             ResourceState copy = (ResourceState) super.clone();
             copy.changed = false;
-            // The room that a replacement takes over never falls free.
-            copy.mostYielded = yielded();
             copy.onChange = state -> {
                 throw new IllegalStateException("A plan has changed its copy of " + state.resource.name());
             };

@@ -3,24 +3,16 @@ package dev.tollgate.admission.state;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Estate;
-<<<<<<< HEAD
 import dev.tollgate.model.Resource;
-import dev.tollgate.model.TenantLimit;
-||||||| constructed merge base
-=======
+import dev.tollgate.model.Tenant;
 import dev.tollgate.model.Guarantees;
->>>>>>> 55539368
 import dev.tollgate.placement.AvailableCapacity;
 import java.util.List;
-<<<<<<< HEAD
 import java.util.function.Predicate;
-||||||| constructed merge base
-=======
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
->>>>>>> 55539368
 
 /**
  * The resources as a planner sees them. A plan often supposes that some claims have ended. It does so through an
@@ -132,13 +124,15 @@ public interface Room extends AvailableCapacity {
     }
 
     /** The part of the resource that this tenant can never have. */
-    default long guaranteedToOthers(int resource, TenantLimit tenant) {
+    default long guaranteedToOthers(int resource, Tenant tenant) {
         List<ResourceState> pools = poolsOf(get(resource));
         if (pools.isEmpty()) {
             return 0;
         }
         Resource site = get(resource).resource();
-        long own = Math.round(tenant.guaranteedCores().getOrDefault(site.name(), 0.0) * 1e3);
+        long own = tenant.poolsAt(site.name()).stream()
+                .mapToLong(pool -> named(pool).resource().capacity())
+                .sum();
         long guaranteed = site.capacity() > 0
                 ? site.capacity() - pools.get(0).resource().capacity()
                 : pools.stream().mapToLong(pool -> pool.resource().capacity()).sum();

@@ -79,10 +79,10 @@ class ToldLinesTest {
 
     private Message.Gossip answer() {
         return gossip(
-                receiversEpoch, new long[0], null, null, heard == null ? null : new Message.Receipt(1, heard.stamp()));
+                receiversEpoch, new long[0], null, null, heard == null ? null : new Message.Sent(1, heard.stamp()));
     }
 
-    private Message.Gossip gossip(long epoch, long[] column, int[] lines, Long since, Message.Receipt receipt) {
+    private Message.Gossip gossip(long epoch, long[] column, int[] lines, Long since, Message.Sent receipt) {
         Message.Offer offer = new Message.Offer(column, column, column, null, null, null, null, lines);
         Message.Demand demand = new Message.Demand(new long[0], new long[0], new boolean[0], null, null, null);
         return new Message.Gossip(

@@ -166,7 +166,7 @@ final class PlantedBugs {
                         gossip.since() == null ? null : gossip.since() - confirmedAhead,
                         gossip.receipt() == null
                                 ? null
-                                : new Message.Receipt(
+                                : new Message.Sent(
                                         gossip.receipt().epoch(),
                                         gossip.receipt().stamp() + confirmedAhead),
                         gossip.ailing());
