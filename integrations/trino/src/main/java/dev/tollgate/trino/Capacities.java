@@ -25,7 +25,9 @@ record Capacities(Map<String, Long> byName, Map<String, TenantLimit> rules) {
         });
         Map<String, TenantLimit> rules = new HashMap<>();
         TenantTree tree = new TenantTree(topology);
-        topology.tenants().forEach(tenant -> rules.put(tenant.name(), tree.of(tenant.name()).rules()));
+        topology.tenants()
+                .forEach(tenant ->
+                        rules.put(tenant.name(), tree.of(tenant.name()).rules()));
         return new Capacities(byName, rules);
     }
 

@@ -366,8 +366,7 @@ final class Router {
                 .withPreemptible(post.preemptible);
         // The lease is never shorter than LEAST_LEASE_S, though the tenant's max_run_s may end it sooner.
         Duration allowed = Duration.ofSeconds((long) capacities.longestRunS(post.statement.user()));
-        RunLimit limit = new RunLimit(
-                Collections.min(List.of(LeaseIds.leaseOf(id), allowed)), config.startTimeout());
+        RunLimit limit = new RunLimit(Collections.min(List.of(LeaseIds.leaseOf(id), allowed)), config.startTimeout());
         Duration maxWait = Duration.ofMillis((long) (config.maxWaitS() * 1000));
         double cores = at.apply(able).cores();
         return gate.enter(capacities.share(cores, able), post.sender, post.ticket(), post.transaction, maxWait)
@@ -388,7 +387,8 @@ final class Router {
 
     /** A longer lease than its tenant may have would be rejected, or would end sooner than its ID tells a later router. */
     private double leaseS(String tenant, Capacities capacities) {
-        double allowedS = Math.max(RouterConfig.LEAST_LEASE_S, Math.min(capacities.longestLeaseS(tenant), capacities.longestRunS(tenant)));
+        double allowedS = Math.max(
+                RouterConfig.LEAST_LEASE_S, Math.min(capacities.longestLeaseS(tenant), capacities.longestRunS(tenant)));
         return Math.min(allowedS, config.leaseS());
     }
 

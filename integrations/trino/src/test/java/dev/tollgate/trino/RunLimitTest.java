@@ -29,7 +29,8 @@ class RunLimitTest {
             String trinos, int leaseS, double maxLeaseS, String session, boolean admitted) {
         bench.fra.maxRunTime = trinos;
         bench.iad.maxRunTime = trinos;
-        bench.leases.rules = Map.of("ann", TenantLimit.named("ann").maxLeaseS(maxLeaseS).build());
+        bench.leases.rules =
+                Map.of("ann", TenantLimit.named("ann").maxLeaseS(maxLeaseS).build());
         bench.restart("lease_s: " + leaseS);
         Router.Route route = bench.post(
                         request("Query", "SELECT 1"), session == null ? Map.of() : Map.of(Router.SESSION, session))
@@ -43,7 +44,8 @@ class RunLimitTest {
     void norMayItOutliveItsTenantsLongestRun(String trinos, double maxRunS, boolean admitted) {
         bench.fra.maxRunTime = trinos;
         bench.iad.maxRunTime = trinos;
-        bench.leases.rules = Map.of("ann", TenantLimit.named("ann").maxRunS(maxRunS).build());
+        bench.leases.rules =
+                Map.of("ann", TenantLimit.named("ann").maxRunS(maxRunS).build());
         bench.restart("lease_s: 15300");
         Router.Route route = bench.route(request("Query", "SELECT 1"));
         assertThat(bench.leases.asked).hasSize(admitted ? 1 : 0).allMatch(query -> query.leaseS() == maxRunS);

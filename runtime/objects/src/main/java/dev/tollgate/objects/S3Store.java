@@ -16,11 +16,11 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.retries.api.RetryStrategy;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.profiles.ProfileFile;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.HeadObjectResponse;
@@ -55,7 +55,11 @@ final class S3Store implements ObjectStore {
                 .connectionTimeout(timeout)
                 .socketTimeout(timeout)
                 .build();
-        client = newClient(credentials, AwsRetryStrategy.standardRetryStrategy().toBuilder().maxAttempts(ATTEMPTS).build());
+        client = newClient(
+                credentials,
+                AwsRetryStrategy.standardRetryStrategy().toBuilder()
+                        .maxAttempts(ATTEMPTS)
+                        .build());
         writer = newClient(credentials, AwsRetryStrategy.doNotRetry());
     }
 
@@ -192,7 +196,8 @@ final class S3Store implements ObjectStore {
                 return only;
             }
         }
-        // SeaweedFS 4.18 drops keys from the later pages of a prefix that ends inside a name, so those come from the folder's.
+        // SeaweedFS 4.18 drops keys from the later pages of a prefix that ends inside a name, so those come from the
+        // folder's.
         return listUnder(folder, prefix, page, limit);
     }
 

@@ -89,13 +89,16 @@ class S3RequestsTest {
         Path keys = Files.writeString(
                 folder.resolve("keys"), "[default]\naws_access_key_id = a\naws_secret_access_key = b\n");
         return ObjectStore.open(
-                "s3://lake?region=r&endpoint=http://" + Ports.HOST + ":" + server.getAddress().getPort(), keys);
+                "s3://lake?region=r&endpoint=http://" + Ports.HOST + ":"
+                        + server.getAddress().getPort(),
+                keys);
     }
 
     private void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
             exchange.getRequestBody().readAllBytes();
-            requests.add(exchange.getRequestMethod() + " " + exchange.getRequestURI().getQuery());
+            requests.add(
+                    exchange.getRequestMethod() + " " + exchange.getRequestURI().getQuery());
             boolean refuses = slowDowns.getAndDecrement() > 0;
             byte[] body = (refuses ? "<Error><Code>SlowDown</Code></Error>" : LISTING).getBytes(UTF_8);
             exchange.sendResponseHeaders(refuses ? 503 : 200, body.length);
