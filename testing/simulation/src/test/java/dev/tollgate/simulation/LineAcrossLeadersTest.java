@@ -52,14 +52,7 @@ class LineAcrossLeadersTest {
     }
 
     @Test
-<<<<<<< HEAD
     void roomIsHeldThoughTheLargeQuerysCellRunsALongOneThere() {
-||||||| constructed merge base
-    @KnownBug("NEW113")
-    void alsoIfItsOwnCellRunsALongQueryThere() {
-=======
-    void roomIsHeldForABorrowerThatRunsALongQueryThere() {
->>>>>>> 55539368
         List<TraceLine> trace = amongSmallOnes(line(8.1, 3, "large@b", "large", 80, 1000, 40), "a");
         trace.add(0, line(0, 3600, "long@b", "x", 1, 1e6, 5));
 
@@ -73,14 +66,7 @@ class LineAcrossLeadersTest {
     }
 
     @Test
-<<<<<<< HEAD
     void roomIsHeldAmongAnotherCellsSmallOnesForAQueryThatRunsForLongerThanItMayWait() {
-||||||| constructed merge base
-    @KnownBug("NEW114")
-    void evenIfItRunsForLongerThanItMayWait() {
-=======
-    void roomIsHeldForALongQueryAmongAnotherCellsShortOnes() {
->>>>>>> 55539368
         assertThat(admitted(amongSmallOnes(line(8.1, 600, "large@a", "large", 80, 1000, 40), "b"), PLAIN))
                 .contains("large@a");
     }

@@ -44,6 +44,7 @@ public final class GossipAddsUp implements Invariant {
                         offer.allowance(),
                         offer.standing(),
                         offer.promised(),
+                        offer.stranded(),
                         offer.draining(),
                         demand.returned(),
                         demand.need(),

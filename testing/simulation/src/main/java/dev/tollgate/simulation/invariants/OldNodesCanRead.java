@@ -4,13 +4,8 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Batch;
-<<<<<<< HEAD
-||||||| constructed merge base
-import dev.tollgate.ledger.Entry;
-=======
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.TermRequest;
->>>>>>> 55539368
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replay.world.LeaderProcess;
@@ -26,6 +21,7 @@ public final class OldNodesCanRead implements Invariant {
             Entry$TermOver Entry$Pin Entry$OpenShares Entry$Amend Entry$Fence Entry$Seen Entry$WentBack Entry$Settle
             Entry$Withhold Entry$Note Entry$Resume Entry$HoldTerm Entry$KeepLoan Entry$PassOn Entry$Cosign Entry$Drained
             Entry$Vacated Entry$DayBegun Entry$StopLifted Entry$DateProven
+            Entry$DigestOldEvents Entry$BilledUntil Entry$FormerOwnerHolds Entry$SignOver
             Answer$Recorded Answer$Conflict Answer$Pending Answer$Unknown Answer$Invalid Answer$Gone Answer$Overloaded
             Answer$Unavailable Answer$Misdirected Answer$Quoted Answer$Synced Answer$Waiting Answer$Listed Answer$Day
             Answer$Asked Answer$Reported
@@ -45,25 +41,11 @@ public final class OldNodesCanRead implements Invariant {
 
     @Override
     public void recorded(int cell, Event event) {
-        raised |= event instanceof Event.Amend amend && amend.charter().featureLevel() > FeatureLevel.OLDEST;
+        raised |= event instanceof Event.Amend amend && amend.charter().featureLevel() > FeatureLevel.LAST_RELEASE;
     }
 
     @Override
     public void proposed(LeaderProcess leader, Batch batch) {
-<<<<<<< HEAD
-        batch.entries().forEach(this::check);
-||||||| constructed merge base
-        for (Entry entry : batch.entries()) {
-            check(entry);
-            // The last release would skip the field, and so book the admission differently.
-            if (!raised
-                    && entry instanceof Entry.Admit admit
-                    && (admit.query().finishWithinS() != null
-                            || admit.decision().placement().deadline() != null)) {
-                throw new Violation(this, admit.query().id() + " has a deadline before the feature level rose");
-            }
-        }
-=======
         for (Entry entry : batch.entries()) {
             check(entry);
             // The last release would skip the field, and so book the admission differently.
@@ -75,7 +57,6 @@ public final class OldNodesCanRead implements Invariant {
                 throw new Violation(this, admit.query().id() + " has a deadline before the feature level rose");
             }
         }
->>>>>>> 55539368
     }
 
     @Override

@@ -6,7 +6,6 @@ import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
-import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Event;
 import java.util.ArrayList;
@@ -18,12 +17,15 @@ import org.jspecify.annotations.Nullable;
  * Two more replicas of a running ledger. One has decoded the whole log. The other is restored again and again from a stored
  * snapshot and stored events. Both must give what the running one gives. Their private fields are compared too, which
  * finds a difference long before it changes an answer.
+ *
+ * <p>Replicas forget archived IDs in their own time. The restored one does so at once, as the running one does. The follower
+ * never does, so it knows more outcomes, but its events and its state must be the same.
  */
 public final class TwinLedgers {
     /** A restore costs as much as the history is long, so they become rarer by one step for so many events. */
     private static final int EVENTS_PER_STEP = 500;
 
-    private record Twin(String kind, Ledger ledger, MemoryHistory history) {}
+    private record Twin(String kind, Ledger ledger, ForgetfulHistory history) {}
 
     private final int restoreEvery;
     private final UnaryOperator<Snapshot> restoring;
@@ -56,16 +58,22 @@ public final class TwinLedgers {
         boolean due = !(freshEvents.isEmpty() && applied.held().isEmpty())
                 && ++busyBatches >= restoreEvery * (1 + storedEvents.size() / EVENTS_PER_STEP);
         long digest = running.digest();
+        long archivedSeq = applied.books().progress().archivedSeq();
         List<String> found = new ArrayList<>();
         for (Twin twin : List.of(follower, restored)) {
+            boolean knowsTheSameIds = archivedSeq == 0 || twin.equals(restored);
             List<Event> events = twin.history.events();
             int before = events.size();
             Applied its = requireNonNull(twin.ledger.apply(decoded));
-            compare(twin, "outcomes", applied.outcomes(), its.outcomes(), found);
+            if (knowsTheSameIds) {
+                compare(twin, "outcomes", applied.outcomes(), its.outcomes(), found);
+            }
             compare(twin, "events", freshEvents, events.subList(before, events.size()), found);
             compare(twin, "digest", digest, twin.ledger.digest(), found);
-            if (due) {
+            if (due && knowsTheSameIds) {
                 compare(twin, "result", applied, its, found);
+            }
+            if (due) {
                 compare(twin, "ledger", running, twin.ledger, found);
             }
         }
@@ -76,6 +84,7 @@ public final class TwinLedgers {
             compare(restored, "ledger", running, restored.ledger, found);
             compare(restored, "digest", digest, restored.ledger.digest(), found);
         }
+        restored.history.leaveToArchive(archivedSeq);
         return found.isEmpty() ? null : found.get(0);
     }
 
@@ -87,7 +96,7 @@ public final class TwinLedgers {
     }
 
     private Twin twin(String kind, Snapshot snapshot) {
-        MemoryHistory history = new MemoryHistory();
+        ForgetfulHistory history = new ForgetfulHistory();
         storedEvents.forEach(history::append);
         return new Twin(kind, new Ledger(snapshot, history), history);
     }

@@ -58,7 +58,6 @@ class PlantedBugsTest {
     }
 
     @Test
-<<<<<<< HEAD
     void aRestoreThatChangesTheOrderInWhichLeasesExpire() {
         assertCaught(
                 ReplicasAgree.class,
@@ -68,14 +67,11 @@ class PlantedBugsTest {
     }
 
     @Test
-||||||| constructed merge base
-=======
     void changesThatAreTakenForHeardOnceTheyAreSent() {
         assertCaught(GossipAddsUp.class, PlantedBugs.confirmingAhead());
     }
 
     @Test
->>>>>>> 55539368
     void anOwnerThatForgetsPins() {
         assertCaughtInALongOutage(LoansCoverPromises.class, inEntries(entry -> inRequest(entry, 0, false)));
         assertCaughtInALongOutage(NeverOverbooked.class, inEntries(entry -> inRequest(entry, 0, false)));
