@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * than they end, so that it is never empty by chance. A query that needs most of the site must still be admitted.
  *
  * <p>The large query and the small ones come from any cells, which may own the site or borrow it. Neither the large query's
- * length, nor that of a query which its cell runs there, says when the others end. Below feature level 3 all come from the
+ * length, nor that of a query which its cell runs there, says when the others end. Below feature level 5 all come from the
  * site's owner, since no room is held across cells.
  */
 final class WaitersAreServed {
