@@ -14,7 +14,7 @@ from typing import Any
 import pytest
 from conftest import LONGEST_WAIT_S, lives, until
 from test_preemption import RIGID
-from test_run import DAEMON, Run
+from test_run import DAEMON, Run, as_a_job
 from virtual import PLACEMENT, usual
 
 ON_SPARE = {**PLACEMENT, "floor": 0, "deadline": {"finish_within_s": 3000, "rank": 1, "shortest_s": 1}}
@@ -58,7 +58,7 @@ def node() -> Iterator[Node]:
 @pytest.fixture
 def run(node: Node, tmp_path: Path) -> Iterator[Run]:
     with ExitStack() as stack:
-        made = Run(f"http://127.0.0.1:{node.server_port}", tmp_path, stack)
+        made = Run(f"http://127.0.0.1:{node.server_port}", tmp_path, stack, as_a_job)
         made.query.update({"id": "q", "lease_s": 30, "finish_within_s": 3000})
         yield made
 
