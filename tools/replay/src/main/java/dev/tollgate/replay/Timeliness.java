@@ -36,6 +36,12 @@ public record Timeliness(
         return doneS >= line.runsS() ? 1 : doneS / line.runsS();
     }
 
+    /** One query's part of {@link #usd}. A replacement with a full reservation is credited with what the old query paid. */
+    public static double paidUsd(TraceLine line, Placement placement, double billedUsd, double doneS) {
+        double creditUsd = placement.floor() == 1 ? placement.usd() - billedUsd : 0;
+        return placement.usd() * shareDone(line, doneS) - creditUsd;
+    }
+
     /** For people. */
     public String describe() {
         return String.format(

@@ -39,17 +39,13 @@ record AdviceFindings(
     Advice advice(
             List<Chosen> chosen, List<Copy> spared, CopiesTrial today, CopiesTrial fitted, CopiesTrial predicted) {
         List<String> notes = notes();
-<<<<<<< HEAD
         if (spanS >= Advice.WHOLE_DAY_S && !bearsMonth(today)) {
             notes.add("One transfer or one pause is over a tenth of the trace, so it cannot bear a figure for a month."
                     + " The copies pay for themselves only if such traffic recurs. Use a longer trace.");
         }
-||||||| constructed merge base
-=======
         if (today.summary.timeliness() != null) {
             notes.add("Queries have deadlines, so one that gives up or ends late counts as refused, not as admitted.");
         }
->>>>>>> 55539368
         List<Copy> unsized = Copying.unsized(catalog);
         boolean afresh = unsized.size() == catalog.copies().size();
         if (!unsized.isEmpty()) {
@@ -91,7 +87,7 @@ record AdviceFindings(
 
     private boolean bearsMonth(CopiesTrial today) {
         return spanS >= Advice.WHOLE_DAY_S
-                && excerpt.arrivals().bearAMonth(today.summary.usd(), today.bills.largestUsd());
+                && excerpt.arrivals().bearAMonth(today.summary.paidUsd(), today.bills.largestUsd());
     }
 
     static boolean fits(Catalog tables, double diskGb) {

@@ -68,13 +68,7 @@ public final class Advisor {
     }
 
     public Advice advise() {
-<<<<<<< HEAD
-        Replay.refuseDeadlines(trace, Estate.of(topology));
         Copying.checkFeeds(graph.estate, catalog);
-||||||| constructed merge base
-        Replay.refuseDeadlines(trace, Estate.of(topology));
-=======
->>>>>>> 55539368
         Map<String, Dataset> datasets = Dataset.readBy(trace, catalog, diskGb);
         if (datasets.isEmpty()) {
             throw new InvalidInputException(

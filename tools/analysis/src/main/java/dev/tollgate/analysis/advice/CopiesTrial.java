@@ -60,16 +60,8 @@ final class CopiesTrial implements ReplayObserver {
     }
 
     @Override
-<<<<<<< HEAD
     public void decided(TraceLine line, Decision decision, double billedUsd, double atS) {
-        bills.add(line, decision, billedUsd);
-||||||| constructed merge base
-    public void decided(TraceLine line, Decision decision, double atS) {
-        bills.add(line, decision);
-=======
-    public void decided(TraceLine line, Decision decision, double atS) {
-        bills.offered(line);
->>>>>>> 55539368
+        bills.decided(line, decision, billedUsd);
         if (decision instanceof Decision.Rejection) {
             refused.add(decision.id());
             refusedValue += line.query().value();

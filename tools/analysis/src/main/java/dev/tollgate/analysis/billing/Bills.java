@@ -1,6 +1,9 @@
 package dev.tollgate.analysis.billing;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Tenant;
@@ -9,6 +12,7 @@ import dev.tollgate.replay.ReplaySummary;
 import dev.tollgate.replay.Timeliness;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,14 +33,6 @@ public final class Bills {
         double value;
         double work;
 
-<<<<<<< HEAD
-        /** What the queries that the budget refused in the replay would have cost. */
-        double refusedUsd;
-
-        void add(TraceLine line, double billUsd) {
-||||||| constructed merge base
-        void add(TraceLine line, double billUsd) {
-=======
         /** A budget is charged the whole bill, though a query that gives up moves only part of its data. */
         double chargedUsd;
 
@@ -51,7 +47,6 @@ public final class Bills {
         }
 
         void add(TraceLine line) {
->>>>>>> 55539368
             queries++;
             value += line.query().value();
             work += line.query().cores() * line.runsS();
@@ -67,46 +62,49 @@ public final class Bills {
     /** The admitted queries that cost money, by the name of their tenant's limits. Of a missed one, only the bill. */
     private final Map<String, Sum> billed = new TreeMap<>();
 
+    /** By the tenant whose budget refused them in the replay, what those queries would have cost. */
+    private final Map<String, Double> refusedUsd = new HashMap<>();
+
+    /** By ID, the bills of those that have not ended. */
+    private final Map<String, Double> running = new HashMap<>();
+
     private double largestUsd;
 
     public Bills(Estate estate) {
         this.estate = estate;
     }
 
-<<<<<<< HEAD
-    public void add(TraceLine line, Decision decision, double billedUsd) {
-        offered.add(line, 0);
+    /** {@code billedUsd} is less than the placement's price if a query that it replaces has paid a part. */
+    public void decided(TraceLine line, Decision decision, double billedUsd) {
+        offered.add(line);
         largestUsd = Math.max(largestUsd, billedUsd);
-        if (billedUsd > 0) {
-            sumOf(line).add(line, billedUsd);
-        } else if (decision instanceof Decision.Rejection rejection) {
+        if (decision instanceof Decision.Rejection rejection) {
             rejection.blockedBy().stream()
                     .filter(blocker -> BillingPeriod.of(blocker.resource()) != null)
                     .findFirst()
-                    .ifPresent(budget -> sumOf(line).refusedUsd += budget.needed() / 1e6);
-||||||| constructed merge base
-    public void add(TraceLine line, Decision decision) {
-        offered.add(line, 0);
-        if (decision instanceof Decision.Admission admission
-                && admission.placement().usd() > 0) {
-            billed.computeIfAbsent(estate.rulesOf(line.query().tenant()).name(), tenant -> new Sum())
-                    .add(line, admission.placement().usd());
-=======
-    public void offered(TraceLine line) {
-        offered.add(line);
+                    .ifPresent(budget -> refusedUsd.merge(ownerOf(budget), budget.needed() / 1e6, Double::sum));
+        } else if (billedUsd > 0) {
+            running.put(decision.id(), billedUsd);
+        }
     }
 
-    public void ended(TraceLine line, Placement placement, double doneS, boolean onTime) {
-        if (placement.usd() > 0) {
-            Sum sum =
-                    billed.computeIfAbsent(estate.rulesOf(line.query().tenant()).name(), tenant -> new Sum());
-            sum.chargedUsd += placement.usd();
-            sum.paidUsd += placement.usd() * Timeliness.shareDone(line, doneS);
+    /** Returns what the query has paid, as the replay's summary counts that. */
+    public double ended(TraceLine line, Placement placement, double doneS, boolean onTime) {
+        double billedUsd = requireNonNullElse(running.remove(line.query().id()), 0.0);
+        double paidUsd = Timeliness.paidUsd(line, placement, billedUsd, doneS);
+        if (billedUsd > 0 || paidUsd > 0) {
+            Sum sum = billed.computeIfAbsent(estate.rulesOf(line.query().tenant()).name(), tenant -> new Sum());
+            sum.chargedUsd += billedUsd;
+            sum.paidUsd += paidUsd;
             if (onTime) {
                 sum.add(line);
             }
->>>>>>> 55539368
         }
+        return paidUsd;
+    }
+
+    private static String ownerOf(Decision.Blocker budget) {
+        return budget.resource().substring(budget.resource().indexOf(':') + 1);
     }
 
     /** The largest bill of one query. */
@@ -131,44 +129,8 @@ public final class Bills {
     public Totals overMonth(ReplaySummary summary, double tracesPerMonth, double upkeepUsdPerDay) {
         Sum unpaid = new Sum();
         List<Totals.Overrun> overruns = new ArrayList<>();
-<<<<<<< HEAD
-        for (var tenant : billed.entrySet()) {
-            Sum sum = tenant.getValue();
-            Shortfall tightest = Stream.of(BillingPeriod.values())
-                    .map(period -> shortfall(tenant.getKey(), period, sum, tracesPerMonth))
-                    .filter(Objects::nonNull)
-                    .min(Comparator.comparingDouble(one -> one.overrun.budgetUsd() / one.overrun.wantedUsd()))
-                    .orElse(null);
-            if (tightest != null) {
-                double unpaid = tightest.unpaidShare;
-                usd -= unpaid * sum.usd;
-                queries += unpaid * sum.queries;
-                value += unpaid * sum.value;
-                work += unpaid * sum.work;
-                overruns.add(tightest.overrun);
-            }
-        }
-||||||| constructed merge base
-        for (var tenant : billed.entrySet()) {
-            Sum sum = tenant.getValue();
-            Totals.Overrun tightest = Stream.of(BillingPeriod.values())
-                    .map(period -> overrun(tenant.getKey(), period, sum, tracesPerMonth))
-                    .filter(Objects::nonNull)
-                    .max(Comparator.comparingDouble(Bills::unpaidShare))
-                    .orElse(null);
-            if (tightest != null) {
-                double unpaid = unpaidShare(tightest);
-                usd -= unpaid * sum.usd;
-                queries += unpaid * sum.queries;
-                value += unpaid * sum.value;
-                work += unpaid * sum.work;
-                overruns.add(tightest);
-            }
-        }
-=======
         estate.tenants().roots().forEach(root -> paidWithin(root, tracesPerMonth, unpaid, overruns));
         overruns.sort(Comparator.comparing(Totals.Overrun::tenant));
->>>>>>> 55539368
         return new Totals(
                 tracesPerMonth * (summary.paidUsd() - unpaid.paidUsd) + MONTH_DAYS * upkeepUsdPerDay,
                 summary.missedQueriesPercent() + percent(unpaid.queries, offered.queries),
@@ -177,55 +139,33 @@ public final class Bills {
                 overruns);
     }
 
-<<<<<<< HEAD
-    private @Nullable Shortfall shortfall(String tenant, BillingPeriod period, Sum sum, double tracesPerMonth) {
-||||||| constructed merge base
-    private Totals.@Nullable Overrun overrun(String tenant, BillingPeriod period, Sum sum, double tracesPerMonth) {
-=======
     /** What the budgets of the tenant and of those below it let through. The rest is added to {@code unpaid}. */
     private Sum paidWithin(Tenant tenant, double tracesPerMonth, Sum unpaid, List<Totals.Overrun> overruns) {
         Sum sum = new Sum();
         sum.add(billed.getOrDefault(tenant.name(), new Sum()), 1);
         tenant.children().forEach(child -> sum.add(paidWithin(child, tracesPerMonth, unpaid, overruns), 1));
         Stream.of(BillingPeriod.values())
-                .map(period -> overrun(tenant.name(), period, sum, tracesPerMonth))
+                .map(period -> shortfall(tenant.name(), period, sum, tracesPerMonth))
                 .filter(Objects::nonNull)
-                .max(Comparator.comparingDouble(Bills::unpaidShare))
+                .min(Comparator.comparingDouble(one -> one.overrun.budgetUsd() / one.overrun.wantedUsd()))
                 .ifPresent(tightest -> {
-                    overruns.add(tightest);
-                    unpaid.add(sum, unpaidShare(tightest));
-                    sum.add(sum, -unpaidShare(tightest));
+                    overruns.add(tightest.overrun);
+                    unpaid.add(sum, tightest.unpaidShare);
+                    sum.add(sum, -tightest.unpaidShare);
                 });
         return sum;
     }
 
-    private Totals.@Nullable Overrun overrun(String tenant, BillingPeriod period, Sum sum, double tracesPerMonth) {
->>>>>>> 55539368
+    private @Nullable Shortfall shortfall(String tenant, BillingPeriod period, Sum sum, double tracesPerMonth) {
         Double budgetUsd = period.capOf(estate.rulesOf(tenant));
-<<<<<<< HEAD
         double traces = tracesPerMonth / (period == BillingPeriod.DAY ? MONTH_DAYS : 1);
-        double wantedUsd = traces * (sum.usd + sum.refusedUsd);
+        double wantedUsd = traces * (sum.chargedUsd + refusedUsd.getOrDefault(tenant, 0.0));
         if (budgetUsd == null || wantedUsd <= budgetUsd * (1 + ROUNDING)) {
             return null;
         }
-        double unpaidShare = sum.usd == 0 ? 0 : Math.max(0, 1 - budgetUsd / (traces * sum.usd));
+        double unpaidShare = sum.chargedUsd == 0 ? 0 : Math.max(0, 1 - budgetUsd / (traces * sum.chargedUsd));
         return new Shortfall(
                 new Totals.Overrun(tenant, period, budgetUsd, wantedUsd, unpaidShare * sum.value), unpaidShare);
-||||||| constructed merge base
-        double wantedUsd = tracesPerMonth * sum.usd / (period == BillingPeriod.DAY ? MONTH_DAYS : 1);
-        return budgetUsd == null || wantedUsd <= budgetUsd * (1 + ROUNDING)
-                ? null
-                : new Totals.Overrun(tenant, period, budgetUsd, wantedUsd, (1 - budgetUsd / wantedUsd) * sum.value);
-=======
-        double wantedUsd = tracesPerMonth * sum.chargedUsd / (period == BillingPeriod.DAY ? MONTH_DAYS : 1);
-        return budgetUsd == null || wantedUsd <= budgetUsd * (1 + ROUNDING)
-                ? null
-                : new Totals.Overrun(tenant, period, budgetUsd, wantedUsd, (1 - budgetUsd / wantedUsd) * sum.value);
->>>>>>> 55539368
-    }
-
-    private Sum sumOf(TraceLine line) {
-        return billed.computeIfAbsent(estate.rulesOf(line.query().tenant()).name(), tenant -> new Sum());
     }
 
     private static double percent(double part, double whole) {

@@ -59,19 +59,8 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
     }
 
     public Bound bound(Estate estate, List<TraceLine> offers, Progress progress) {
-<<<<<<< HEAD
-        Replay.refuseDeadlines(offers, estate);
-        List<TraceLine> trace = untilReplaced(offers.stream()
-                .map(line -> withTenantsWait(line.withWaitLeft(estate), estate))
-                .toList());
-||||||| constructed merge base
-        Replay.refuseDeadlines(offers, estate);
-        List<TraceLine> trace = untilReplaced(
-                offers.stream().map(line -> withTenantsWait(line, estate)).toList());
-=======
->>>>>>> 55539368
         Bids maker = new Bids(estate, delayS);
-        Bid[] bids = bidsOf(offers, maker);
+        Bid[] bids = bidsOf(offers.stream().map(line -> line.withWaitLeft(estate)).toList(), maker);
         long cellsPerSlot = (maker.routes().size() + 1L) * estate.siteCount() + 4L * estate.resourceCount();
         Slots slots = Slots.covering(List.of(bids), slotS, (int) (MOST_CELLS / cellsPerSlot));
         Market market = new Market(estate, slots, bids, maker.routes());

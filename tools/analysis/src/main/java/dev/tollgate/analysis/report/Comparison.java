@@ -124,23 +124,10 @@ public final class Comparison {
     public @Nullable Double tracesPerMonth(List<Recording.Run> runs) {
         Arrivals arrivals = new Arrivals();
         trace.forEach(line -> arrivals.add(line.atS()));
-<<<<<<< HEAD
-        double usd = runs.stream().mapToDouble(run -> run.summary().usd()).max().orElseThrow();
+        double usd = runs.stream().mapToDouble(run -> run.summary().paidUsd()).max().orElseThrow();
         double largestUsd =
                 runs.stream().mapToDouble(Recording.Run::largestUsd).max().orElseThrow();
         if (!arrivals.bearAMonth(usd, largestUsd)) {
-||||||| constructed merge base
-        double usd = runs.stream().mapToDouble(run -> run.summary().usd()).max().orElseThrow();
-        if (periods.spanS() < Advice.WHOLE_DAY_S
-                || arrivals.longestPauseS() > MOST_OF_ONE * periods.spanS()
-                || runs.stream().anyMatch(run -> run.largestUsd() > MOST_OF_ONE * usd)) {
-=======
-        double usd =
-                runs.stream().mapToDouble(run -> run.summary().paidUsd()).max().orElseThrow();
-        if (periods.spanS() < Advice.WHOLE_DAY_S
-                || arrivals.longestPauseS() > MOST_OF_ONE * periods.spanS()
-                || runs.stream().anyMatch(run -> run.largestUsd() > MOST_OF_ONE * usd)) {
->>>>>>> 55539368
             return null;
         }
         return Bills.MONTH_S / (periods.spanS() + arrivals.missingPauseS());

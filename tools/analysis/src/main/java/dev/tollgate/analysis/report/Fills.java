@@ -49,21 +49,24 @@ final class Fills {
             paced.put(line.query().id(), new Paced(needs, atS));
             return;
         }
-        addToMeans(needs, 1, atS, atS + line.runsS());
-        for (int index = 0; index < needs.count(); index++) {
-            atFullSpeed[needs.resource(index)].add(atS, atS + line.runsS(), needs.amount(index));
+        addAtFullSpeed(needs, 1, atS, atS + line.runsS());
+    }
+
+    /** The replay itself tells when a query ends whose floor is under 1. */
+    void endEarly(Holdings.Holding replaced, double atS) {
+        if (replaced.placement().floor() == 1) {
+            Needs needs = new Needs(replaced.placement().needs(replaced.line().query()), estate);
+            addAtFullSpeed(needs, -1, atS, replaced.untilS());
         }
     }
 
-<<<<<<< HEAD
-    void add(Placement placement, int sign, double fromS, double untilS) {
-        placement.reserved().millicores().forEach((site, amount) -> add(site, sign * amount, fromS, untilS));
-        placement.reserved().kbps().forEach((link, amount) -> add(link, sign * amount, fromS, untilS));
-||||||| constructed merge base
-    void admitted(Placement placement, double fromS, double untilS) {
-        placement.reserved().millicores().forEach((site, amount) -> add(site, amount, fromS, untilS));
-        placement.reserved().kbps().forEach((link, amount) -> add(link, amount, fromS, untilS));
-=======
+    private void addAtFullSpeed(Needs needs, int sign, double fromS, double untilS) {
+        addToMeans(needs, sign, fromS, untilS);
+        for (int index = 0; index < needs.count(); index++) {
+            atFullSpeed[needs.resource(index)].add(fromS, untilS, sign * needs.amount(index));
+        }
+    }
+
     void speedChanged(TraceLine line, double speed, double atS) {
         Paced run = requireNonNull(paced.get(line.query().id()));
         setSpeed(run, speed, atS);
@@ -81,7 +84,6 @@ final class Fills {
         }
         setSpeed(run, 0, atS);
         return run.slowedBy == Estate.NONE ? null : estate.resource(run.slowedBy);
->>>>>>> 55539368
     }
 
     /** By period, as shares of the capacity. */
@@ -114,7 +116,7 @@ final class Fills {
     }
 
     private void addToMeans(Needs needs, double speed, double fromS, double untilS) {
-        for (int period = periods.indexOf(fromS); speed > 0 && period <= periods.indexOf(untilS); period++) {
+        for (int period = periods.indexOf(fromS); speed != 0 && period <= periods.indexOf(untilS); period++) {
             double part = speed * periods.shareOf(period, fromS, untilS);
             for (int index = 0; index < needs.count(); index++) {
                 int resource = needs.resource(index);

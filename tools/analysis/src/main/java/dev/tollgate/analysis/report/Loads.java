@@ -27,61 +27,35 @@ final class Loads {
         this.originS = originS;
     }
 
-<<<<<<< HEAD
     void admitted(TraceLine line, Placement placement, double billedUsd, double atS) {
         hold(new Holdings.Holding(line, placement, atS + line.runsS()), 1, atS);
-        for (BillingPeriod period : BillingPeriod.values()) {
-            String budget = period.budgetName(tenantOf(line));
-            if (estate.resourceIndex(budget) != Estate.NONE) {
-                add(wanted, budget, line, atS, Math.round(billedUsd * 1e6));
-||||||| constructed merge base
-    void admitted(TraceLine line, Placement placement, double atS) {
-        Placement.Reserved needs = placement.reserved();
-        needs.millicores().forEach((site, amount) -> add(wanted, site, line, atS, amount));
-        needs.kbps().forEach((link, amount) -> add(wanted, link, line, atS, amount));
-        for (BillingPeriod period : BillingPeriod.values()) {
-            String budget = period.budgetName(tenantOf(line));
-            if (estate.resourceIndex(budget) != Estate.NONE) {
-                add(wanted, budget, line, atS, Math.round(placement.usd() * 1e6));
-=======
-    void admitted(TraceLine line, Placement placement, double atS) {
-        Placement.Reserved needs = placement.needs(line.query());
-        needs.millicores().forEach((site, amount) -> add(wanted, site, line, atS, amount));
-        needs.kbps().forEach((link, amount) -> add(wanted, link, line, atS, amount));
+        if (placement.floor() < 1) {
+            forEachHeld(line, placement, (load, amount) -> load.hold(atS, amount));
+        }
         for (TenantLimit level : tenantOf(line).levels()) {
             for (BillingPeriod period : BillingPeriod.values()) {
                 if (period.capOf(level) != null) {
-                    add(wanted, period.budgetName(level.name()), line, atS, Math.round(placement.usd() * 1e6));
+                    add(wanted, period.budgetName(level.name()), line, atS, Math.round(billedUsd * 1e6));
                 }
->>>>>>> 55539368
             }
         }
-<<<<<<< HEAD
     }
 
-    /** A sign of -1 takes back the rest of its time. */
+    /** A sign of -1 takes back the rest of its time. A floor under 1 is held until {@link #ended} instead. */
     void hold(Holdings.Holding holding, int sign, double atS) {
         ObjLongConsumer<Load> add = (load, amount) -> load.add(atS, holding.untilS(), sign * amount);
-        Placement.Reserved needs = holding.placement().reserved();
+        Placement.Reserved needs = holding.placement().needs(holding.line().query());
         needs.millicores().forEach((site, amount) -> add.accept(load(wanted, site), amount));
         needs.kbps().forEach((link, amount) -> add.accept(load(wanted, link), amount));
-        forEachHeld(holding.line(), holding.placement(), add);
-||||||| constructed merge base
-        forEachHeld(line, placement, (load, amount) -> load.add(atS, atS + line.runsS(), amount));
-=======
-        forEachHeld(
-                line,
-                placement,
-                placement.floor() == 1
-                        ? (load, amount) -> load.add(atS, atS + line.runsS(), amount)
-                        : (load, amount) -> load.hold(atS, amount));
+        if (holding.placement().floor() == 1) {
+            forEachHeld(holding.line(), holding.placement(), add);
+        }
     }
 
     void ended(TraceLine line, Placement placement) {
         if (placement.floor() < 1) {
             forEachHeld(line, placement, Load::release);
         }
->>>>>>> 55539368
     }
 
     void refused(TraceLine line, String resource, long needed, double atS) {

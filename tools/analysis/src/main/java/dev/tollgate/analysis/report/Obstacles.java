@@ -74,13 +74,10 @@ final class Obstacles {
         }
     }
 
-<<<<<<< HEAD
     void endEarly(Holdings.Holding replaced, double atS) {
         loads.hold(replaced, -1, atS);
     }
 
-||||||| constructed merge base
-=======
     void ended(TraceLine line, Placement placement) {
         loads.ended(line, placement);
     }
@@ -98,7 +95,6 @@ final class Obstacles {
         }
     }
 
->>>>>>> 55539368
     /** The commonest first. */
     List<Cause> causes() {
         return causes.values().stream()
@@ -144,22 +140,14 @@ final class Obstacles {
         String cause = cause(query, rejection.reason(), worst);
         causes.merge(cause, new Cause(cause, 1, rejection.reason(), rejection.message()), Cause::plus);
         TenantLimit rules = estate.rulesOf(query.tenant());
-<<<<<<< HEAD
         if (cause.equals("max_query_usd")) {
             capped(Obstacle.ofCap(Kind.BILL_CAP, rules.name(), requireNonNull(rules.maxQueryUsd()), query.value()));
         } else if (cause.equals("max_lease_s")) {
             capped(Obstacle.ofCap(Kind.LEASE_CAP, rules.name(), requireNonNull(rules.maxLeaseS()), query.value()));
         }
-        if (rejection.retryable()) {
-            shortestWaitS = Math.min(shortestWaitS, rules.maxWaitS(query));
-||||||| constructed merge base
-        if (rejection.retryable()) {
-            shortestWaitS = Math.min(shortestWaitS, rules.maxWaitS(query));
-=======
         Double finishWithinS = rules.finishWithinS(query);
         if (rejection.retryable() && (finishWithinS == null || rules.longestWaitS(query) < finishWithinS)) {
             shortestWaitS = Math.min(shortestWaitS, rules.longestWaitS(query));
->>>>>>> 55539368
         }
     }
 

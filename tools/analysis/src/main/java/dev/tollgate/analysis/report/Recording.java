@@ -127,7 +127,6 @@ public final class Recording implements ReplayObserver {
     }
 
     @Override
-<<<<<<< HEAD
     public void decided(TraceLine line, Decision decision, double billedUsd, double atS) {
         also.decided(line, decision, billedUsd, atS);
         Holdings.Holding replaced = decision instanceof Decision.Admission admission
@@ -135,37 +134,16 @@ public final class Recording implements ReplayObserver {
                 : null;
         if (replaced != null) {
             obstacles.endEarly(replaced, atS);
-            fills.add(replaced.placement(), -1, atS, replaced.untilS());
+            fills.endEarly(replaced, atS);
         }
         obstacles.add(line, decision, billedUsd, atS);
-        bills.add(line, decision, billedUsd);
-||||||| constructed merge base
-    public void decided(TraceLine line, Decision decision, double atS) {
-        also.decided(line, decision, atS);
-        obstacles.add(line, decision, atS);
-        bills.add(line, decision);
-=======
-    public void decided(TraceLine line, Decision decision, double atS) {
-        also.decided(line, decision, atS);
-        obstacles.add(line, decision, atS);
-        bills.offered(line);
->>>>>>> 55539368
+        bills.decided(line, decision, billedUsd);
         if (decision instanceof Decision.Admission admission) {
-<<<<<<< HEAD
             if (atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S) {
                 admittedAfterEnd++;
                 valueAfterEnd += line.query().value();
             }
-            fills.add(admission.placement(), 1, atS, atS + line.runsS());
-            count(line, true, billedUsd);
-||||||| constructed merge base
-            admittedAfterEnd += atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S ? 1 : 0;
-            fills.admitted(admission.placement(), atS, atS + line.runsS());
-            count(line, true, admission.placement().usd());
-=======
-            admittedAfterEnd += atS > periods.startS() + periods.spanS() + ReplaySummary.PROMPT_S ? 1 : 0;
             fills.admitted(line, admission.placement(), atS);
->>>>>>> 55539368
         } else {
             count(line, false, 0);
         }
@@ -185,8 +163,7 @@ public final class Recording implements ReplayObserver {
     @Override
     public void ended(TraceLine line, Placement placement, double doneS, double atS) {
         boolean onTime = Timeliness.isOnTime(line, placement, doneS, atS);
-        bills.ended(line, placement, doneS, onTime);
-        count(line, onTime, placement.usd() * Timeliness.shareDone(line, doneS));
+        count(line, onTime, bills.ended(line, placement, doneS, onTime));
         Resource slowedBy = fills.ended(line, atS);
         obstacles.ended(line, placement);
         if (!onTime) {

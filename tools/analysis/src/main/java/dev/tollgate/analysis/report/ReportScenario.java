@@ -32,14 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param catalog if given, it says where the inputs can be read, and its copies' feeds take from the links
  * @param firstCatalog the catalog before any edit, from which the trace is taken to have its allowed sites
  * @param maxWaitS if given, every query waits so long for room
-<<<<<<< HEAD
  * @param leastWaitS a query that may wait less waits so long
-||||||| constructed merge base
- * @param leastWaitS a query that may wait less waits so long, but not past the trace's end, when room comes for nothing
-=======
- * @param leastWaitS a query that may wait less waits so long, but not past the trace's end, when room comes for nothing
  * @param deadline if given, every query must finish within so many times its planned time
->>>>>>> 55539368
  */
 public record ReportScenario(
         Topology topology,
@@ -47,20 +41,8 @@ public record ReportScenario(
         @Nullable Catalog catalog,
         @Nullable Catalog firstCatalog,
         @Nullable Double maxWaitS,
-<<<<<<< HEAD
-        double leastWaitS) {
-||||||| constructed merge base
-        double leastWaitS) {
-    /** A max_wait_s of 0 would stand for the tenant's default. */
-    private static final double NO_WAIT_S = 0.001;
-
-=======
         double leastWaitS,
         @Nullable Double deadline) {
-    /** A max_wait_s of 0 would stand for the tenant's default. */
-    private static final double NO_WAIT_S = 0.001;
-
->>>>>>> 55539368
     private static final String GUARANTEED = "guaranteed_cores";
     private static final List<String> SHARED_BY_OTHERS =
             List.of("max_cores", "max_gbps", "max_running", "max_daily_usd", "max_monthly_usd", GUARANTEED);
@@ -84,7 +66,7 @@ public record ReportScenario(
 
     /** Takes all of the trace's allowed sites for the queries' own. */
     public ReportScenario keepingEveryRule() {
-        return new ReportScenario(topology, options, catalog, null, maxWaitS, leastWaitS);
+        return new ReportScenario(topology, options, catalog, null, maxWaitS, leastWaitS, deadline);
     }
 
     /** How many of the queries lose a rule because it equals the first catalog's. */
@@ -182,25 +164,10 @@ public record ReportScenario(
 
     ReplaySummary replay(List<TraceLine> trace, ReplayObserver observer) {
         Estate estate = Estate.of(topology);
-<<<<<<< HEAD
-
-        Replay.refuseDeadlines(trace, estate);
-||||||| constructed merge base
-        double endS = trace.get(trace.size() - 1).atS();
-        Replay.refuseDeadlines(trace, estate);
-=======
-        double endS = trace.get(trace.size() - 1).atS();
->>>>>>> 55539368
         Iterable<TraceLine> lines = () -> trace.stream()
                 .map(line -> catalog == null ? line : Copying.applyTo(withOwnRules(line), catalog))
-<<<<<<< HEAD
-                .map(line -> withWait(line, estate.rulesOf(line.query().tenant())))
-||||||| constructed merge base
-                .map(line -> withWait(line, estate.rulesOf(line.query().tenant()), endS))
-=======
                 .map(this::withItsDeadline)
-                .map(line -> withWait(line, estate.rulesOf(line.query().tenant()), endS))
->>>>>>> 55539368
+                .map(line -> withWait(line, estate.rulesOf(line.query().tenant())))
                 .iterator();
         return Replay.run(catalog == null ? topology : Copying.lessFeeds(topology, catalog), lines, options, observer);
     }
@@ -209,17 +176,6 @@ public record ReportScenario(
         return firstCatalog == null ? line : Copying.withoutRulesOf(line, firstCatalog);
     }
 
-<<<<<<< HEAD
-    private TraceLine withWait(TraceLine line, TenantLimit rules) {
-        double ownS = rules.maxWaitS(line.query());
-        double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, leastWaitS);
-        return waitS == ownS ? line : line.withQuery(line.query().withMaxWaitS(Math.max(Query.NO_WAIT_S, waitS)));
-||||||| constructed merge base
-    private TraceLine withWait(TraceLine line, TenantLimit rules, double endS) {
-        double ownS = rules.maxWaitS(line.query());
-        double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, Math.min(leastWaitS, endS - line.atS()));
-        return waitS == ownS ? line : line.withQuery(line.query().withMaxWaitS(Math.max(NO_WAIT_S, waitS)));
-=======
     private TraceLine withItsDeadline(TraceLine line) {
         Query query = line.query();
         return deadline == null
@@ -229,15 +185,14 @@ public record ReportScenario(
     }
 
     /** No wait outlasts a deadline. */
-    private TraceLine withWait(TraceLine line, TenantLimit rules, double endS) {
+    private TraceLine withWait(TraceLine line, TenantLimit rules) {
         double ownS = rules.longestWaitS(line.query());
-        double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, Math.min(leastWaitS, endS - line.atS()));
+        double waitS = Math.max(maxWaitS == null ? ownS : maxWaitS, leastWaitS);
         if (waitS == ownS) {
             return line;
         }
-        Query patient = line.query().withMaxWaitS(Math.max(NO_WAIT_S, waitS));
+        Query patient = line.query().withMaxWaitS(Math.max(Query.NO_WAIT_S, waitS));
         return rules.longestWaitS(patient) == ownS ? line : line.withQuery(patient);
->>>>>>> 55539368
     }
 
     private ReportScenario withLimits(String tenant, String field, Consumer<ObjectNode> edit) {

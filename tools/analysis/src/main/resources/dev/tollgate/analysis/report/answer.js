@@ -117,13 +117,7 @@ function showAnswer() {
     Math.abs(saved) < 1e-6
       ? "at the same bill"
       : `for ${dollars(Math.abs(saved))} ${saved > 0 ? "less" : "more"} ${BILL_TERM}`;
-<<<<<<< HEAD
-  const refusals = `${runTitle(subject)}, ${percent(queriesRefused(then))} of queries are refused${REFUSAL_TERM}`;
-||||||| constructed merge base
-  const refusals = `${runTitle(subject)}, ${percent(queriesRefused(then))} of queries are refused`;
-=======
-  const refusals = `${runTitle(subject)}, ${percent(queriesRefused(then))} of queries are ${REFUSED}`;
->>>>>>> 55539368
+  const refusals = `${runTitle(subject)}, ${percent(queriesRefused(then))} of queries are ${REFUSED}${REFUSAL_TERM}`;
   byId("headline").textContent =
     today === subject ? `${refusals}.` : `${refusals}, against ${percent(queriesRefused(now))} today, ${money}.`;
 
@@ -134,19 +128,9 @@ function showAnswer() {
         "div",
         { class: "card", style: `border-top-color:${run.color}` },
         html("h2", {}, runTitle(run)),
-<<<<<<< HEAD
-        figure(percent(queriesRefused(run.totals)), `of queries refused${REFUSAL_TERM}`),
-        VALUES_MATTER ? figure(percent(valueRefused(run.totals)), `of the value refused${REFUSAL_TERM}`) : "",
-        figure(percent(workDone(run.totals)), `of the work done${REFUSAL_TERM}`),
-||||||| constructed merge base
-        figure(percent(queriesRefused(run.totals)), "of queries refused"),
-        VALUES_MATTER ? figure(percent(valueRefused(run.totals)), "of the value refused") : "",
-        figure(percent(workDone(run.totals)), "of the work done"),
-=======
-        figure(percent(queriesRefused(run.totals)), `of queries ${REFUSED}`),
-        VALUES_MATTER ? figure(percent(valueRefused(run.totals)), `of the value ${REFUSED}`) : "",
-        figure(percent(workDone(run.totals)), `of the work ${DONE}`),
->>>>>>> 55539368
+        figure(percent(queriesRefused(run.totals)), `of queries ${REFUSED}${REFUSAL_TERM}`),
+        VALUES_MATTER ? figure(percent(valueRefused(run.totals)), `of the value ${REFUSED}${REFUSAL_TERM}`) : "",
+        figure(percent(workDone(run.totals)), `of the work ${DONE}${REFUSAL_TERM}`),
         figure(dollars(run.totals.usd), `for transfers ${BILL_TERM}`),
       ),
     ),
@@ -220,19 +204,11 @@ function effect({ summary, totals, after_end_percent: afterEnd }) {
   const more = totals.usd - now.usd;
   const money = Math.abs(more) < 1e-6 ? "the same" : `${dollars(Math.abs(more))} ${more > 0 ? "more" : "less"}`;
   return [
-<<<<<<< HEAD
-    `Refusals go ${shift(queriesRefused)} of queries${ofValue}${REFUSAL_TERM}.`,
+    `${REFUSALS} go ${shift(queriesRefused)} of queries${ofValue}${REFUSAL_TERM}.`,
     afterEnd
-      ? `Some got in only once the traffic had stopped. If it went on, ${percent(valueRefused(totals) + afterEnd)} of the value might be refused.`
+      ? `Some got in only once the traffic had stopped. If it went on, ${percent(valueRefused(totals) + afterEnd)} of the value might be ${REFUSED}.`
       : "",
-    `Work done goes ${shift(workDone)}.`,
-||||||| constructed merge base
-    `Refusals go ${shift(queriesRefused)} of queries${ofValue}.`,
-    `Work done goes ${shift(workDone)}.`,
-=======
-    `${REFUSALS} go ${shift(queriesRefused)} of queries${ofValue}.`,
     `Work ${DONE} goes ${shift(workDone)}.`,
->>>>>>> 55539368
     `Transfers cost ${money} ${BILL_TERM}.`,
     summary.delayed ? delays(summary) : "",
   ].join(" ");
@@ -300,13 +276,7 @@ function showTradeOff() {
   byId("settings").replaceChildren(
     table(
       "Settings of admission_usd",
-<<<<<<< HEAD
-      ["admission_usd", `Value refused${REFUSAL_TERM}`, "Work done", `Bill ${BILL_TERM}`],
-||||||| constructed merge base
-      ["admission_usd", "Value refused", "Work done", `Bill ${BILL_TERM}`],
-=======
-      ["admission_usd", `Value ${REFUSED}`, `Work ${DONE}`, `Bill ${BILL_TERM}`],
->>>>>>> 55539368
+      ["admission_usd", `Value ${REFUSED}${REFUSAL_TERM}`, `Work ${DONE}`, `Bill ${BILL_TERM}`],
       [...tradeOff.map((one) => row(number(one.admission_usd), one.totals)), row("as set", subject.totals)],
     ),
   );

@@ -11,25 +11,11 @@ function showPolicies() {
   const gap = cheapest - bound?.refused_percent;
   const heads = [
     "Run",
-<<<<<<< HEAD
-    ...(VALUES_MATTER ? ["Queries refused"] : []),
-    "Value refused",
-    "Work admitted",
-    "Largest 1% admitted",
-    "Bill",
-||||||| constructed merge base
-    ...(VALUES_MATTER ? ["Queries refused"] : []),
-    "Value refused",
-    "Work admitted",
-    "Largest 1% admitted",
-    `Bill ${BILL_TERM}`,
-=======
     ...(VALUES_MATTER ? [`Queries ${REFUSED}`] : []),
     `Value ${REFUSED}`,
     `Work ${ADMITTED}`,
     TIMED ? "Value refused" : "Largest 1% admitted",
-    `Bill ${BILL_TERM}`,
->>>>>>> 55539368
+    "Bill",
     "Median wait",
     "p99 wait",
   ];
@@ -38,16 +24,8 @@ function showPolicies() {
     ...(VALUES_MATTER ? [percent(queriesRefused(summary))] : []),
     bar(percent(valueRefused(summary)), valueRefused(summary) / worst, color),
     percent(workDone(summary)),
-<<<<<<< HEAD
-    percent(summary.largest_admitted_percent),
-    dollars(summary.usd + (upkeep * periods.span_s) / 86400),
-||||||| constructed merge base
-    percent(summary.largest_admitted_percent),
-    dollars(totals.usd),
-=======
     percent(TIMED ? summary.refused_percent : summary.largest_admitted_percent),
-    dollars(totals.usd),
->>>>>>> 55539368
+    dollars((summary.timeliness ?? summary).usd + (upkeep * periods.span_s) / 86400),
     ...[summary.median_wait_s, summary.p99_wait_s].map((waitS) => `${waitS.toFixed(2)} s`),
     ...(gap > 1e-6 ? [`${Math.round((100 * (cheapest - summary.refused_percent)) / gap)}%`] : []),
   ]);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
@@ -79,14 +80,8 @@ class BillsTest {
     private static void run(Bills bills, String tenant, double usd, double doneS) {
         Query query = Query.of("q", 5, List.of(Input.of(List.of("a"), 1, 4))).withTenant(tenant);
         Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of("a", 4000L), Map.of()), usd);
-<<<<<<< HEAD
-        bills.add(new TraceLine(0, 5, query), new Decision.Admission("q", placement, 0, 1), usd);
-||||||| constructed merge base
-        bills.add(new TraceLine(0, 5, query), new Decision.Admission("q", placement, 0, 1));
-=======
         TraceLine line = new TraceLine(0, 5, query);
-        bills.offered(line);
+        bills.decided(line, new Decision.Admission("q", placement, 0, 1), usd);
         bills.ended(line, placement, doneS, doneS == line.runsS());
->>>>>>> 55539368
     }
 }

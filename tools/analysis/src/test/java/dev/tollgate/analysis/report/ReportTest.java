@@ -36,14 +36,8 @@ class ReportTest {
         Recording recording = new Recording(
                 Estate.of(new Topology(List.of(new Site("a", "r", 1, 8)), List.of())), periods, ReplayObserver.NONE);
         Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of("a", 4000L), Map.of()), 2.5);
-<<<<<<< HEAD
         recording.decided(trace.get(0), new Decision.Admission("q", placement, 0, 1), 2.5, 10.5);
-||||||| constructed merge base
-        recording.decided(trace.get(0), new Decision.Admission("q", placement, 0, 1), 10.5);
-=======
-        recording.decided(trace.get(0), new Decision.Admission("q", placement, 0, 1), 10.5);
         recording.ended(trace.get(0), placement, 5, 15.5);
->>>>>>> 55539368
         recording.decided(
                 trace.get(1),
                 new Decision.Rejection("q", "congested", true, null, List.of(new Decision.Blocker("a", 1, 0)), ""),
