@@ -33,9 +33,12 @@ def anti_affinity:
     {preferredDuringSchedulingIgnoredDuringExecution: [{weight: 100, podAffinityTerm: apart(site_agents)}]}
   else {} end;
 
+# A bucket needs no volume, and no capability, since its store keeps each version whole.
+def local_folders: .folders | map(select(.credentials_file == null));
+
 # A relay's folders that lie in no other. The operator makes a claim for each.
 def folder_claims:
-  .service as $service | .folders as $all | $all | unique_by(.path)
+  .service as $service | local_folders as $all | $all | unique_by(.path)
   | map(select(.path as $path | all($all[]; .path as $other | $path | startswith($other + "/") | not)))
   | map({path, claim: "\($service)-\(.name | dns_label)"})
   | (map(.claim) | repeated | select(length > 0) | refuse("two folders would share the claim \(.[0]). Rename one.")), .;
@@ -92,7 +95,7 @@ def pod($data_dir): {
       runAsNonRoot: true, fsGroup: 65532, fsGroupChangePolicy: "OnRootMismatch", seccompProfile: {type: "RuntimeDefault"}}
       # Each new pod would otherwise draw a level, and relabel its volume. After a crash, that unseals the folder.
       + if .role == "replica" then {seLinuxOptions: {level: "s0:c740,c741"}} else {} end),
-    containers: [if all(.folders[]; .immutable) then container($data_dir) else container($data_dir) | with_cap_setuid end],
+    containers: [if all(local_folders[]; .immutable) then container($data_dir) else container($data_dir) | with_cap_setuid end],
     volumes: [
       {name: "config", secret: {secretName: .service, defaultMode: 288}},
       {name: "run", emptyDir: {}},

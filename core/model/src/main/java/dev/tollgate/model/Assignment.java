@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param tenants whose quotas it takes
  * @param topology put in force in the same version, so that its new sites can belong to the cell from the start
  * @param leasesEndInS the operator's word that no query of a fenced cell runs for longer than this. By default, the
- *     longest lease that there can be.
+ *     longest lease that there can be. With {@code restores}, it is about that cell alone.
  * @param restores the history of a fenced cell, whose new generation this cell is
  */
 public record Assignment(

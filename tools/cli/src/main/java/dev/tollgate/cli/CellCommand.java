@@ -165,30 +165,8 @@ final class CellCommand {
                 replicas.check(cluster);
             }
             TopologyView answer = give(name, true, topology == null ? null : EditedTopology.read(topology));
-<<<<<<< HEAD
-            if (answer != null && file != null) {
-                Documents.replace(file, answer);
-                out().line("To start its replicas, run 'configure --join " + file + "', and take the steps.");
-            }
-            if (answer != null && dir != null && local) {
-                LocalCluster running = LocalCluster.open(dir);
-                running.join(answer);
-                running.start(err()::line);
-                out().line(name + " is up.");
-||||||| constructed merge base
-            if (answer != null && file != null) {
-                Documents.write(file, answer);
-                out().line("To start its replicas, run 'configure --join " + file + "', and take the steps.");
-            }
-            if (answer != null && dir != null && local) {
-                LocalCluster running = LocalCluster.open(dir);
-                running.join(answer);
-                running.start(err()::line);
-                out().line(name + " is up.");
-=======
             if (answer != null) {
                 replicas.found(name, answer, this);
->>>>>>> 55539368
             }
             return 0;
         }

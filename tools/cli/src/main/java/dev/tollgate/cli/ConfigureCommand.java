@@ -14,14 +14,10 @@ import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-<<<<<<< HEAD
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-||||||| constructed merge base
-=======
 import java.util.Map;
->>>>>>> 55539368
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -76,13 +72,9 @@ final class ConfigureCommand implements Callable<Integer> {
                         dataDir,
                         shape.exposure()),
                 join == null ? null : Documents.read(join, TopologyView.class),
-<<<<<<< HEAD
                 this::askTopology,
-||||||| constructed merge base
-=======
                 // The operator's own keys must not be copied to every host unasked.
                 archive.choice(Map.of()),
->>>>>>> 55539368
                 this::print);
         return 0;
     }

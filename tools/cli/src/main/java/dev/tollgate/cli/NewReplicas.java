@@ -24,7 +24,7 @@ final class NewReplicas {
 
     void found(String cell, TopologyView founding, ClientCommand command) throws IOException, InterruptedException {
         if (file != null) {
-            Documents.write(file, founding);
+            Documents.replace(file, founding);
             command.out().line("To start its replicas, run 'configure --join " + file + "', and take the steps.");
         }
         Path dir = localFolder(command.cluster);

@@ -54,29 +54,15 @@ final class NodeCommand implements Callable<Integer> {
         if (!noRehearsal && Runtime.getRuntime().availableProcessors() > 1) {
             JitWarmup.start(role, chosen);
         }
-<<<<<<< HEAD
         Node node = Node.start(
                 config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")));
+        ListedRoles.follow(node::replicas);
         return runUntil(node.stopped(), node::close);
     }
 
     private static int runUntil(CompletableFuture<?> end, Runnable stop) {
         BoundedStop.atExit(stop, BoundedStop.LIMIT);
         end.join();
-||||||| constructed merge base
-        try (Node node = Node.start(
-                config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")))) {
-            Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
-            node.stopped().join();
-        }
-=======
-        try (Node node = Node.start(
-                config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")))) {
-            Runtime.getRuntime().addShutdownHook(new Thread(node::close, "stop"));
-            ListedRoles.follow(node::replicas);
-            node.stopped().join();
-        }
->>>>>>> 55539368
         return 0;
     }
 }

@@ -10,16 +10,12 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-<<<<<<< HEAD
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-||||||| constructed merge base
-=======
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
->>>>>>> 55539368
 
 /**
  * A process and its descendants. One that has been seen stays in the family when its parent dies. On Linux, so does one
@@ -76,20 +72,14 @@ final class ProcessFamily {
         members.forEach(member -> Watchdog.markIn(read(member, "cmdline")).ifPresent(marks::add));
     }
 
-<<<<<<< HEAD
     List<Long> pids() {
         return members.stream().map(ProcessHandle::pid).toList();
     }
 
-    /** Looks at every process of the machine. */
-||||||| constructed merge base
-    /** Looks at every process of the machine. */
-=======
     Stream<ProcessHandle> members() {
         return members.stream();
     }
 
->>>>>>> 55539368
     boolean anyLives() {
         search();
         return !members.isEmpty();

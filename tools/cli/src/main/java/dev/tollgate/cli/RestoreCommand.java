@@ -15,6 +15,7 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Ownership;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Require;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.objects.ObjectStore;
@@ -58,7 +59,7 @@ final class RestoreCommand extends ClientCommand {
             names = "--leases-end-in",
             paramLabel = "S",
             description =
-                    "Your word that no query of a lost cell runs for longer than this from now. What the cell owned"
+                    "Your word that no query of this cell runs for longer than this from now. What the cell owned"
                             + " waits so long. Default: 86400, the longest lease.")
     @Nullable
     Integer leasesEndInS;
@@ -127,6 +128,7 @@ final class RestoreCommand extends ClientCommand {
                 .formatted(lost, lastSeq, archive.events(lastSeq - 1, 1).get(0).time()));
         out().lines(CellCommand.Giving.preview(
                 TopologyView.of(view.charter(), true, fenced), new Estate(planned), heir));
+        tellOfUnspokenCells(new Estate(planned), fenced, heir);
         // If a new generation is lost too, only the archive remembers it. A second cell with its number would decide
         // its IDs again.
         for (String earlier : notes.heirsOf(archive)) {
@@ -144,8 +146,8 @@ final class RestoreCommand extends ClientCommand {
             return null;
         }
 
-        notes.nameHeir(archive, heir);
         if (living.isEmpty()) {
+            notes.nameHeir(archive, heir);
             for (String cell : fenced) {
                 for (CellArchive generation : archives.generationsOf(cell, store)) {
                     notes.close(generation);
@@ -154,11 +156,27 @@ final class RestoreCommand extends ClientCommand {
             return TopologyView.of(planned, true, fenced);
         }
         await(client.request("POST", "/v1/cells/" + lost + "/fence", null, JsonNode.class));
+        // The cluster may refuse the fence, and the archive must then be as it was.
+        notes.nameHeir(archive, heir);
         notes.close(archive);
         // With the fence, another cell may have come to number the versions, and it may have a later one.
         view = await(client.topology());
         String path = "/v1/cells/" + heir + "?base_version=" + view.version();
         return await(client.request("PUT", path, assignment(view, archive, archive.lastSeq()), TopologyView.class));
+    }
+
+    /** The word is about the lost cell alone, but what moves also waits for the queries of any other that is fenced. */
+    private void tellOfUnspokenCells(Estate planned, List<String> fenced, String heir) {
+        List<String> unspoken = fenced.stream()
+                .filter(cell -> !cell.equals(lost)
+                        && planned.moves().stream()
+                                .allMatch(move -> move.leasesEndInS(planned.cellIndex(cell)) == Query.MAX_LEASE_S))
+                .toList();
+        if (leasesEndInS != null && !unspoken.isEmpty()) {
+            out().line("What moves also waits a day for the queries of " + String.join(", ", unspoken)
+                    + ". To shorten that, give --leases-end-in when you restore those, or to 'cell move --to " + heir
+                    + " --from " + heir + "'.");
+        }
     }
 
     private static List<String> livingCells(CapacityView capacity) {

@@ -85,14 +85,8 @@ final class Supervisor {
                     speed.passOn(watchdog, folder);
                     finished = awaitEnd(shell, watchdog, folder, signals);
                 } finally {
-<<<<<<< HEAD
-                    stopped = stopAll(finished);
-||||||| constructed merge base
-                    stopAll(finished);
-=======
                     watchdog.unpause();
-                    stopAll(finished);
->>>>>>> 55539368
+                    stopped = stopAll(finished);
                 }
                 boolean runsOn = !stopped && !outwait(watchdog);
                 JobShell.Exit exit = shell.exit();
@@ -137,14 +131,10 @@ final class Supervisor {
             if (lacksItsPauser(watchdog)) {
                 break;
             }
-<<<<<<< HEAD
             if (orphans != null) {
                 orphans.reap();
             }
-||||||| constructed merge base
-=======
             speed.passOn(watchdog, folder);
->>>>>>> 55539368
             passOnDown(folder);
         }
         if (watchdog.hasStoppedTheCommand()) {
@@ -187,18 +177,12 @@ final class Supervisor {
                 .join();
     }
 
-<<<<<<< HEAD
-    /** Returns whether all are gone. */
-    private boolean stopAll(boolean commandHasEnded) throws InterruptedException {
-||||||| constructed merge base
-    private void stopAll(boolean commandHasEnded) throws InterruptedException {
-=======
     private String what() {
         return reservation.placement().rigid() ? "The grant of spare capacity" : "The lease";
     }
 
-    private void stopAll(boolean commandHasEnded) throws InterruptedException {
->>>>>>> 55539368
+    /** Returns whether all are gone. */
+    private boolean stopAll(boolean commandHasEnded) throws InterruptedException {
         if (commandHasEnded && family.anyLives()) {
             tell.accept("The command has ended. Stopping the processes that it left running.");
         }

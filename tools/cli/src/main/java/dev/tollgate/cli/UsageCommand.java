@@ -76,60 +76,24 @@ final class UsageCommand extends ClientCommand {
             csv = file.toString().endsWith(".csv");
             json = file.toString().endsWith(".json");
         }
-<<<<<<< HEAD
         range.check();
         Instant start;
         Instant end;
-||||||| constructed merge base
-        Instant start = range.start(Instant.EPOCH);
-        Instant end = range.end();
-        if (!start.isBefore(end)) {
-            throw new InvalidInputException(
-                    "", "The range from " + start + " to " + end + " is empty. Start it earlier.");
-        }
-=======
-        Instant start = range.start(Instant.EPOCH);
-        Instant end = range.end();
-        if (!start.isBefore(end)) {
-            throw new InvalidInputException(
-                    "", "The range from " + start + " to " + end + " is empty. Start it earlier.");
-        }
         Map<String, Double> prices = Chargeback.corePrices(corePrices);
->>>>>>> 55539368
         Usage usage = new Usage();
         String groups = URLEncoder.encode(
                 String.join(",", Chargeback.needs(by, !corePrices.isEmpty())), StandardCharsets.UTF_8);
         Chargeback chargeback;
         try (TollgateClient client = connect()) {
-<<<<<<< HEAD
             CellHistories cells = new CellHistories(client, range.leftOut, err());
             end = range.end(cells.now());
             start = range.start(Instant.EPOCH, end);
-            String groups = by.stream().map(Grouping::toString).collect(Collectors.joining(","));
-||||||| constructed merge base
-            String groups = by.stream().map(Grouping::toString).collect(Collectors.joining(","));
-=======
->>>>>>> 55539368
             String path = "/v1/usage?from=" + start + "&to=" + end + "&by=" + groups + "&limit=" + PAGE_ROWS + "&cell=";
             Map<String, CompletableFuture<Usage.Page>> firstPages = new HashMap<>();
-<<<<<<< HEAD
             cells.forEachCell(
                     cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
                     cell -> addPages(client, path + cell.name(), requireNonNull(firstPages.get(cell.name())), usage));
-||||||| constructed merge base
-            new CellHistories(client, range.leftOut, err())
-                    .forEachCell(
-                            cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
-                            cell -> addPages(
-                                    client, path + cell.name(), requireNonNull(firstPages.get(cell.name())), usage));
-=======
-            new CellHistories(client, range.leftOut, err())
-                    .forEachCell(
-                            cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
-                            cell -> addPages(
-                                    client, path + cell.name(), requireNonNull(firstPages.get(cell.name())), usage));
             chargeback = new Chargeback(usage, await(client.topology()).topology(), prices);
->>>>>>> 55539368
         }
         String text = text(chargeback, start, end);
         if (file == null) {

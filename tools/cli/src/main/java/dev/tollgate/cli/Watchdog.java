@@ -133,54 +133,10 @@ final class Watchdog implements AutoCloseable {
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
         ProcessFamily family = new ProcessFamily(Long.parseLong(arguments[0]));
-<<<<<<< HEAD
         if (Boolean.parseBoolean(arguments[2])) {
             ProcessHandle.of(Long.parseLong(arguments[3])).ifPresent(family::includeOrphansOf);
         }
-        Queue<Long> heads = new ConcurrentLinkedQueue<>();
-        AtomicLong untilMs = new AtomicLong(Long.MAX_VALUE);
-        AtomicBoolean orphaned = new AtomicBoolean();
-        Thread reader = new Thread(() -> {
-            try {
-                new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
-                        .lines()
-                        .forEach(line -> {
-                            if (line.startsWith(WATCH)) {
-                                heads.add(Long.parseLong(line.substring(WATCH.length())));
-                            } else {
-                                untilMs.set(Long.parseLong(line));
-                            }
-                        });
-            } finally {
-                orphaned.set(true);
-            }
-        });
-        reader.setDaemon(true);
-        reader.start();
-||||||| constructed merge base
-        Queue<Long> heads = new ConcurrentLinkedQueue<>();
-        AtomicLong untilMs = new AtomicLong(Long.MAX_VALUE);
-        AtomicBoolean orphaned = new AtomicBoolean();
-        Thread reader = new Thread(() -> {
-            try {
-                new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8))
-                        .lines()
-                        .forEach(line -> {
-                            if (line.startsWith(WATCH)) {
-                                heads.add(Long.parseLong(line.substring(WATCH.length())));
-                            } else {
-                                untilMs.set(Long.parseLong(line));
-                            }
-                        });
-            } finally {
-                orphaned.set(true);
-            }
-        });
-        reader.setDaemon(true);
-        reader.start();
-=======
         WatchdogOrders orders = WatchdogOrders.fromStandardInput();
->>>>>>> 55539368
         System.out.print(READY_AT);
         System.out.println(nowMs());
         try {

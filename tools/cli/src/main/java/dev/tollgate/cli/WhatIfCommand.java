@@ -222,7 +222,6 @@ final class WhatIfCommand implements Callable<Integer> {
         return after;
     }
 
-<<<<<<< HEAD
     /** A trace does not say whether a rule came from the catalog, and a guess either way would misstate the gain. */
     private ReportScenario withEqualRules(ReportScenario lifting, List<TraceLine> lines) {
         if (equalRules != null) {
@@ -243,8 +242,6 @@ final class WhatIfCommand implements Callable<Integer> {
         return lifting;
     }
 
-||||||| constructed merge base
-=======
     private static ReportScenario withLimits(
             ReportScenario before, String field, Map<String, Double> byTenant, List<TraceLine> lines) {
         ReportScenario after = before;
@@ -255,7 +252,6 @@ final class WhatIfCommand implements Callable<Integer> {
         return after;
     }
 
->>>>>>> 55539368
     /** A misspelt name would seem to show that the quota does not matter. */
     private static String known(String option, String tenant, ReportScenario scenario, List<TraceLine> lines) {
         if (!tenant.equals(TenantLimit.OTHERS)

@@ -26,8 +26,6 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,15 +37,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** With nothing configured, a tenant that floods a node or a cell gets no other tenant refused. */
-@Timeout(900)
+@Timeout(180)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class NoisyNeighbourIT {
     private static final String SHED = "\"status\":429";
-    private static final String LEADER_WAS_SLOW = "cannot tell whether a site is silent";
-
-    /** As docs/performance.md has it. With more queries open, a tenant is not light. */
-    private static final int FEW_QUERIES = 100;
-
     private static final List<String> SITES = List.of("a", "b", "c", "d");
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
@@ -79,31 +72,28 @@ class NoisyNeighbourIT {
     @Order(1)
     void aFloodOfWideQueriesAndQuotesShedsOnlyItsOwnTenant() throws Exception {
         Random random = new Random(1);
-        List<CompletableFuture<String>> flood = new ArrayList<>();
+        List<CompletableFuture<HttpResponse<String>>> flood = new ArrayList<>();
         List<CompletableFuture<HttpResponse<String>>> light = new ArrayList<>();
         Queue<Long> waitsMs = new ConcurrentLinkedQueue<>();
         // However quick the planner is, the flood grows until it is more than the cell can plan.
         for (int step = 0, first = 0; step < 100 || (step < 500 && !wasShed(flood)); step++) {
             int size = 20 * (1 + step / 100);
-            flood.add(bodyOf(batch(IntStream.range(first, first + size)
+            flood.add(batch(IntStream.range(first, first + size)
                     .mapToObj(i -> wide("wide" + i, random))
-                    .toList())));
+                    .toList()));
             first += size;
-            flood.add(bodyOf(send("POST", "/v1/quote", wide("quote", random))));
-            if (step >= FEW_QUERIES) {
-                assertDecided(light.get(step - FEW_QUERIES));
-            }
+            flood.add(send("POST", "/v1/quote", wide("quote", random)));
             long sentAt = System.nanoTime();
             light.add(submit(small("light" + step, "light"))
                     .whenComplete((reply, fault) -> waitsMs.add((System.nanoTime() - sentAt) / 1_000_000)));
             Thread.sleep(40);
         }
 
-        light.forEach(NoisyNeighbourIT::assertDecided);
+        assertThat(light).allSatisfy(one -> assertThat(one.join().statusCode()).isEqualTo(200));
         List<Long> sorted = waitsMs.stream().sorted().toList();
         System.out.println(
                 "The light tenant waited " + sorted.get(49) + " ms at p50, and " + sorted.get(94) + " ms at p95.");
-        assertThat(flood.stream().map(CompletableFuture::join).toList())
+        assertThat(flood.stream().map(one -> one.join().body()).toList())
                 .as("the flood was more than the cell could plan")
                 .anyMatch(body -> body.contains(SHED));
     }
@@ -116,7 +106,7 @@ class NoisyNeighbourIT {
         assertThat(submit(large.withValue(1e9).withMaxWaitS(60)).join().body()).contains("\"admit\"");
         Query patient = large.withMaxWaitS(600);
         int[] sent = {0};
-        Poll.await(Duration.ofMinutes(8), () -> {
+        Poll.await(Duration.ofMinutes(2), () -> {
             CompletableFuture<?> unused = batch(IntStream.range(0, 2000)
                     .mapToObj(i -> patient.withId("wait" + sent[0]++))
                     .toList());
@@ -127,24 +117,13 @@ class NoisyNeighbourIT {
                             .contains("at this node");
         });
 
-        assertDecided(submit(small("prompt", "other")));
-        assertDecided(submit(small("patient", "other").withMaxWaitS(60)));
-    }
-
-    private static void assertDecided(CompletableFuture<HttpResponse<String>> submitted) {
-        HttpResponse<String> reply = submitted.join();
-        assertThat(reply.statusCode())
-                .withFailMessage("%s got %d: %s", reply.uri().getPath(), reply.statusCode(), reply.body())
+        assertThat(submit(small("prompt", "other")).join().statusCode()).isEqualTo(200);
+        assertThat(submit(small("patient", "other").withMaxWaitS(60)).join().statusCode())
                 .isEqualTo(200);
     }
 
-    /** A node closes the connection of a refused body that is slow to end. */
-    private static CompletableFuture<String> bodyOf(CompletableFuture<HttpResponse<String>> sent) {
-        return sent.thenApply(HttpResponse::body).exceptionally(Throwable::toString);
-    }
-
-    private static boolean wasShed(List<CompletableFuture<String>> flood) {
-        return flood.stream().anyMatch(one -> one.isDone() && one.join().contains(SHED));
+    private static boolean wasShed(List<CompletableFuture<HttpResponse<String>>> flood) {
+        return flood.stream().anyMatch(one -> one.isDone() && one.join().body().contains(SHED));
     }
 
     private static Query small(String id, String tenant) {
@@ -169,24 +148,15 @@ class NoisyNeighbourIT {
         return Query.of(id, 60, inputs).withTenant("flood").withLeaseS(1);
     }
 
-    /** A stalled machine gets any tenant one kind of 429, flood or not. That alone is sent again, and only a few times. */
     private static CompletableFuture<HttpResponse<String>> submit(Query query) {
-        String path = "/v1/queries/" + query.id() + "?timeout_s=300";
-        CompletableFuture<HttpResponse<String>> last = send("PUT", path, query);
-        for (int pauseS = 1; pauseS <= 32; pauseS *= 2) {
-            Executor later = CompletableFuture.delayedExecutor(pauseS, TimeUnit.SECONDS);
-            last = last.thenCompose(reply -> reply.body().contains(LEADER_WAS_SLOW)
-                    ? CompletableFuture.completedFuture(query).thenComposeAsync(same -> send("PUT", path, same), later)
-                    : CompletableFuture.completedFuture(reply));
-        }
-        return last;
+        return send("PUT", "/v1/queries/" + query.id() + "?timeout_s=60", query);
     }
 
     private static CompletableFuture<HttpResponse<String>> batch(List<Query> queries) {
         List<?> ops = queries.stream()
                 .map(query -> Map.of("op", "submit", "query", query))
                 .toList();
-        return send("POST", "/v1/batch?timeout_s=300", Map.of("ops", ops));
+        return send("POST", "/v1/batch?timeout_s=120", Map.of("ops", ops));
     }
 
     private static CompletableFuture<HttpResponse<String>> send(String method, String path, Object body) {

@@ -136,16 +136,10 @@ class TenantsIT {
             return now.minusSeconds(5).getMonth() == now.plusMinutes(1).getMonth();
         });
         for (int i = 0; i < 3; i++) {
-<<<<<<< HEAD
-            Query moving = transfer("spend" + i, i).withTenant("promised").withMaxWaitS(PATIENT_S);
-||||||| constructed merge base
-            Query moving = transfer("spend" + i, i).withTenant("promised").withMaxWaitS(10);
-=======
             Query moving = transfer("spend" + i, i)
                     .withTenant("promised")
-                    .withMaxWaitS(10)
+                    .withMaxWaitS(PATIENT_S)
                     .withLabels(Map.of("cost center", "R&D"));
->>>>>>> 55539368
             assertThat(await(client.submit(moving)).mayRun()).isTrue();
             await(client.complete(moving.id(), null));
         }
@@ -192,18 +186,12 @@ class TenantsIT {
                 .extracting(row -> row.path("place").asText())
                 .containsExactly("", "b>a");
         tollgate("usage", "--by", "tenant", "--out", "usage.csv").expect(0);
-<<<<<<< HEAD
         assertThat(Files.readString(folder.resolve("usage.csv"))).contains("\"etl\",,6,18,");
-||||||| constructed merge base
-        assertThat(Files.readString(folder.resolve("usage.csv"))).contains("\"etl\",,6,16,");
-=======
-        assertThat(Files.readString(folder.resolve("usage.csv"))).contains("\"etl\",,6,16,");
         tollgate("usage", "--by", "label:cost center", "--core-price", "*=1", "--out", "labels.csv")
                 .expect(0);
         assertThat(Files.readAllLines(folder.resolve("labels.csv")))
                 .hasSize(3)
                 .anyMatch(line -> line.startsWith("\"label:cost center\",\"\",,3,0,") && line.contains("\"R&D\""));
->>>>>>> 55539368
     }
 
     @Test

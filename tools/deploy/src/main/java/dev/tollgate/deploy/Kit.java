@@ -102,30 +102,25 @@ public final class Kit {
      */
     public static Changes write(Path root, Order order, @Nullable TopologyView joining, Consumer<Changes> announce)
             throws IOException, GeneralSecurityException {
-<<<<<<< HEAD
-        return write(root, order, joining, RunningCluster.UNREACHABLE, announce);
+        return write(root, order, joining, RunningCluster.UNREACHABLE, null, announce);
     }
 
-    /** The cluster is asked for its fences only if a replica would be left with no host. */
-    public static Changes write(
-            Path root, Order order, @Nullable TopologyView joining, RunningCluster cluster, Consumer<Changes> announce)
-            throws IOException, GeneralSecurityException {
-||||||| constructed merge base
-=======
-        return write(root, order, joining, null, announce);
-    }
-
-    /** Also gives every replica that archive. Null keeps the one that they have. */
+    /**
+     * The whole form.
+     *
+     * @param cluster is asked for its fences only if a replica would be left with no host
+     * @param store the archive of every replica. Null keeps the one that they have.
+     */
     public static Changes write(
             Path root,
             Order order,
             @Nullable TopologyView joining,
+            RunningCluster cluster,
             @Nullable ArchiveChoice store,
             Consumer<Changes> announce)
             throws IOException, GeneralSecurityException {
         NodeConfig.Archive archiveBefore = ArchiveChoice.settingIn(root);
         NodeConfig.Archive archive = store == null ? archiveBefore : store.setting();
->>>>>>> 55539368
         Path state = root.resolve("deployment.json");
         Deployment before = Files.exists(state) ? Documents.read(state, Deployment.class) : null;
         if (before == null && joining != null) {

@@ -36,29 +36,10 @@ final class Seating {
             int basePort,
             List<Seat> before) {
         Seating seating = new Seating(hosts, basePort);
-<<<<<<< HEAD
-        List<Member> members = Member.of(config, site -> AGENTS_PER_SITE, workers, relays).stream()
-                .filter(member -> !added.fenced(member))
-                .filter(member ->
-                        member.replica() || !hosts.at(member.site()).isEmpty()) // Only a retired site has none.
-                .toList();
-||||||| constructed merge base
-        List<Member> members =
-                Member.of(
-                                config,
-                                site -> Math.min(AGENTS_PER_SITE, hosts.at(site).size()),
-                                workers,
-                                relays)
-                        .stream()
-                        .filter(member -> !added.fenced(member))
-                        .filter(member ->
-                                member.replica() || !hosts.at(member.site()).isEmpty()) // Only a retired site has none.
-                        .toList();
-=======
         List<Member> members = Member.of(
                         config,
                         replicaSites,
-                        site -> Math.min(AGENTS_PER_SITE, hosts.at(site).size()),
+                        site -> AGENTS_PER_SITE,
                         workers,
                         relays)
                 .stream()
@@ -66,7 +47,6 @@ final class Seating {
                 .filter(member ->
                         member.replica() || !hosts.at(member.site()).isEmpty()) // Only a retired site has none.
                 .toList();
->>>>>>> 55539368
         for (Seat seat : before) {
             // By name, since an agent stays where it is when its site moves to another cell.
             members.stream()

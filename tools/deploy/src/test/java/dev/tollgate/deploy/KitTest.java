@@ -181,11 +181,11 @@ class KitTest {
 
         Kit.RunningCluster standing = agents -> Optional.of(TopologyView.of(founding, true, List.of()));
         for (Kit.RunningCluster cluster : List.of(Kit.RunningCluster.UNREACHABLE, standing)) {
-            assertThatThrownBy(() -> Kit.write(out, order, null, cluster, announce))
+            assertThatThrownBy(() -> Kit.write(out, order, null, cluster, null, announce))
                     .hasMessageContaining("has no hosts, but b-replica-1");
         }
         Kit.RunningCluster fenced = agents -> Optional.of(TopologyView.of(founding, true, List.of("b")));
-        Kit.Changes changes = Kit.write(out, order, null, fenced, announce);
+        Kit.Changes changes = Kit.write(out, order, null, fenced, null, announce);
 
         assertThat(changes.toStart()).isEmpty();
         assertThat(changes.toStop()).hasSize(4).allMatch(seat -> seat.host().equals("192.0.2.1"));
@@ -536,7 +536,7 @@ class KitTest {
         Kit.Order order = new Kit.Order(topology, hosts, Founding.DEFAULT, null, null, null, null);
         List<Seat> replicas = Kit.write(out, order).founders();
 
-        Kit.Changes added = Kit.write(out, order, null, new ArchiveChoice("s3://old", "keys"), changes -> {});
+        Kit.Changes added = Kit.write(out, order, null, Kit.RunningCluster.UNREACHABLE, new ArchiveChoice("s3://old", "keys"), changes -> {});
 
         assertThat(added.toStop()).isEqualTo(replicas);
         assertThat(Kit.write(out, order).changedHosts()).isEmpty();

@@ -41,19 +41,9 @@ public final class Jvm {
         return CORES < CORES_FOR_FULL_SPEED;
     }
 
-<<<<<<< HEAD
     /** Whether the cores can take the rehearsals of that many nodes, which all start at once. They serve only the optimizing compiler. */
     static boolean affordsRehearsals(String role, long nodes) {
         return !cramped() && nodes <= CORES && !given(role).contains(NO_OPTIMIZER);
-||||||| constructed merge base
-    /** Whether the cores can take the rehearsals of that many nodes, which all start at once. */
-    static boolean affordsRehearsals(long nodes) {
-        return !cramped() && nodes <= CORES;
-=======
-    /** A rehearsal feeds the optimizing compiler, and takes a core for each of that many nodes, which all start at once. */
-    static boolean affordsRehearsals(String role, long nodes) {
-        return !cramped() && nodes <= CORES && !given(role).contains("-XX:TieredStopAtLevel=1");
->>>>>>> 55539368
     }
 
     /** The options, the class path and the main class, on a machine that runs so many nodes of that role. */
@@ -61,21 +51,8 @@ public final class Jvm {
         return arguments(role, alike, MAIN_CLASS);
     }
 
-<<<<<<< HEAD
-    public static List<String> arguments(String role, long replicas, String mainClass) {
-        List<String> given = given(role);
-||||||| constructed merge base
-    public static List<String> arguments(String role, long replicas, String mainClass) {
-        List<String> given = Stream.of(
-                        "TOLLGATE_NODE_OPTIONS", "TOLLGATE_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS")
-                .map(variable -> System.getenv().getOrDefault(variable, "").strip())
-                .filter(options -> !options.isEmpty())
-                .flatMap(options -> Stream.of(options.split("\\s+")))
-                .toList();
-=======
     public static List<String> arguments(String role, long alike, String mainClass) {
         List<String> given = given(role);
->>>>>>> 55539368
         List<String> arguments = new ArrayList<>(List.of("-XX:+ExitOnOutOfMemoryError", "-XX:-UsePerfData"));
         arguments.addAll(SHALLOW_INLINING);
         arguments.addAll(NO_VERIFIER);
@@ -86,19 +63,6 @@ public final class Jvm {
         return arguments;
     }
 
-<<<<<<< HEAD
-    private static List<String> given(String role) {
-        return Stream.of("TOLLGATE_NODE_OPTIONS", "TOLLGATE_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS")
-                .map(variable -> System.getenv().getOrDefault(variable, "").strip())
-                .filter(options -> !options.isEmpty())
-                .flatMap(options -> Stream.of(options.split("\\s+")))
-                .toList();
-    }
-
-    private static List<String> tuning(String role, long replicas, List<String> given) {
-||||||| constructed merge base
-    private static List<String> tuning(String role, long replicas, List<String> given) {
-=======
     private static List<String> given(String role) {
         return Stream.of("TOLLGATE_NODE_OPTIONS", "TOLLGATE_" + role.toUpperCase(Locale.ROOT) + "_OPTIONS")
                 .map(variable -> System.getenv().getOrDefault(variable, "").strip())
@@ -108,7 +72,6 @@ public final class Jvm {
     }
 
     private static List<String> tuning(String role, long alike, List<String> given) {
->>>>>>> 55539368
         if (role.equals("worker")) {
             return List.of("-XX:+UseSerialGC", NO_OPTIMIZER, "-Xms24m", "-XX:ActiveProcessorCount=1");
         }

@@ -146,13 +146,7 @@ final class Processes {
         command.addAll(Jvm.arguments(tunedAs(node), alike));
         command.add(node.role().equals(LocalCluster.WAN) ? "emulator" : "node");
         command.addAll(List.of("--config", folder.config(node.name()).toString()));
-<<<<<<< HEAD
-        if (node.serves() && !Jvm.affordsRehearsals(node.role(), serving.size())) {
-||||||| constructed merge base
-        if (node.serves() && !Jvm.affordsRehearsals(serving.size())) {
-=======
         if (node.serves() && !Jvm.affordsRehearsals(tunedAs(node), serving.size())) {
->>>>>>> 55539368
             command.add("--no-rehearsal");
         }
         return command;

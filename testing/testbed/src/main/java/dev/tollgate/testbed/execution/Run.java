@@ -4,24 +4,14 @@ import dev.tollgate.model.Actual;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.TraceLine;
-<<<<<<< HEAD
-import dev.tollgate.transport.Connection;
-||||||| constructed merge base
-=======
 import dev.tollgate.spare.Progress;
 import dev.tollgate.testbed.load.Deadlines;
->>>>>>> 55539368
+import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.worker.Note;
 import java.io.IOException;
-<<<<<<< HEAD
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-||||||| constructed merge base
-import java.time.Duration;
-=======
->>>>>>> 55539368
 import java.util.NoSuchElementException;
 import java.util.Optional;
 import java.util.UUID;
@@ -45,12 +35,8 @@ final class Run {
     private final WorkAssignment assignment;
     private final Receipts receipts;
     private final Scorecard scorecard;
-<<<<<<< HEAD
     private final Map<WorkerConnection, Integer> notesHeard = new HashMap<>();
-||||||| constructed merge base
-=======
     private final Progress progress;
->>>>>>> 55539368
     private long deadlineMs;
     private int handsDone;
     private boolean ended;
@@ -96,6 +82,9 @@ final class Run {
             if (worker.equals(back) && !ended) {
                 worker.connection.send(
                         new Note.Rejoin(job, worker.onItsClock(deadlineMs), notesHeard.getOrDefault(worker, 0)));
+                if (placement.floor() < 1) {
+                    worker.connection.send(new Note.Pace(key, progress.speed()));
+                }
             }
         });
     }
@@ -122,23 +111,17 @@ final class Run {
         }
     }
 
-<<<<<<< HEAD
     /** A note on a connection that has been replaced comes again on its successor. */
-    void hear(Note.Progress progress, Connection<Note> from) {
+    void hear(Note.Progress news, Connection<Note> from) {
         for (WorkerConnection worker : assignment.hands()) {
             if (worker.connection.equals(from)) {
                 notesHeard.merge(worker, 1, Integer::sum);
-                judge(progress);
+                judge(news);
             }
         }
     }
 
-    private void judge(Note.Progress progress) {
-||||||| constructed merge base
-    void hear(Note.Progress progress) {
-=======
-    void hear(Note.Progress news) {
->>>>>>> 55539368
+    private void judge(Note.Progress news) {
         Receipts.Fault fault = null;
         if (news instanceof Note.Sent sent) {
             fault = receipts.note(sent);

@@ -56,37 +56,13 @@ final class WorkAssignment {
     void deal(Placement.Part part) {
         Input input = line.query().inputs().get(part.input());
         long millicores = (long) (part.share() * input.cores() * 1000);
-<<<<<<< HEAD
-        long left = millicores;
-        do {
-            WorkerConnection worker = millicores == 0 ? pool.anyAt(part.site()) : pool.freestAt(part.site());
-            long taken = worker.freeMillicores() > 0 ? Math.min(left, worker.freeMillicores()) : left;
-            double share = millicores == 0 ? part.share() : part.share() * taken / millicores;
-            Job.Stream read = read(part.route(), worker, bytes(share * input.gb()));
-            Job.Stream output = output(part.resultRoute(), worker, bytes(share * input.outputGb()));
-            dutiesOf(worker).tasks.add(new Job.Task(taken, read, output));
-            worker.bookedMillicores += taken;
-            left -= taken;
-        } while (left > 0);
-||||||| constructed merge base
-        long left = millicores;
-        do {
-            WorkerConnection worker = pool.freestAt(part.site());
-            long taken = worker.freeMillicores() > 0 ? Math.min(left, worker.freeMillicores()) : left;
-            double share = millicores == 0 ? part.share() : part.share() * taken / millicores;
-            Job.Stream read = read(part.route(), worker, bytes(share * input.gb()));
-            Job.Stream output = output(part.resultRoute(), worker, bytes(share * input.outputGb()));
-            dutiesOf(worker).tasks.add(new Job.Task(taken, read, output));
-            worker.bookedMillicores += taken;
-            left -= taken;
-        } while (left > 0);
-=======
-        if (floor == 1) {
+        if (millicores == 0) {
+            assign(part, pool.anyAt(part.site()), 0, 1);
+        } else if (floor == 1) {
             pack(part, millicores);
         } else {
             spread(part, millicores);
         }
->>>>>>> 55539368
     }
 
     void release() {
@@ -113,16 +89,16 @@ final class WorkAssignment {
         do {
             WorkerConnection worker = pool.freestAt(part.site());
             long taken = worker.freeMillicores() > 0 ? Math.min(left, worker.freeMillicores()) : left;
-            assign(part, worker, taken, millicores == 0 ? 1 : (double) taken / millicores);
+            assign(part, worker, taken, (double) taken / millicores);
             left -= taken;
         } while (left > 0);
     }
 
     private void spread(Placement.Part part, long millicores) {
-        List<WorkerConnection> workers = pool.at(part.site());
+        List<WorkerConnection> workers = pool.withCoresAt(part.site());
         long site = workers.stream().mapToLong(WorkerConnection::millicores).sum();
-        if (site == 0 || millicores <= LARGE * site) {
-            assign(part, pool.anyAt(part.site()), millicores, 1);
+        if (millicores <= LARGE * site) {
+            assign(part, WorkerPool.anyOf(workers), millicores, 1);
             return;
         }
         for (WorkerConnection worker : workers) {

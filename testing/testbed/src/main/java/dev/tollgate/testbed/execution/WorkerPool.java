@@ -59,23 +59,24 @@ final class WorkerPool {
 
     /** Throws a {@link NoSuchElementException} if the site has no worker left, as does {@link #anyAt}. */
     WorkerConnection freestAt(String site) {
-        return at(site, WorkerConnection::hasCores).stream()
+        return withCoresAt(site).stream()
                 .max(Comparator.comparingLong(WorkerConnection::freeMillicores))
                 .orElseThrow();
     }
 
     WorkerConnection anyAt(String site) {
-        List<WorkerConnection> there = at(site, worker -> true);
+        return anyOf(at(site, worker -> true));
+    }
+
+    List<WorkerConnection> withCoresAt(String site) {
+        return at(site, WorkerConnection::hasCores);
+    }
+
+    static WorkerConnection anyOf(List<WorkerConnection> there) {
         return there.get(ThreadLocalRandom.current().nextInt(there.size()));
     }
 
-<<<<<<< HEAD
     private List<WorkerConnection> at(String site, Predicate<WorkerConnection> isFit) {
-||||||| constructed merge base
-    private List<WorkerConnection> at(String site) {
-=======
-    List<WorkerConnection> at(String site) {
->>>>>>> 55539368
         List<WorkerConnection> usable = hands.values().stream()
                 .filter(member -> member.site.equals(site) && member.usable())
                 .filter(isFit)
