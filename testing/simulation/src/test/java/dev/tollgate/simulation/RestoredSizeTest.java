@@ -15,7 +15,7 @@ class RestoredSizeTest {
     @Test
     void replacedLeasesThatAreReadBackShareTheirNames() {
         Run run = new Run("t".repeat(1000), 1, 1, 1, 0);
-        HeldLease lease = new HeldLease("old", Claims.NONE, 1, 1, 0, false, null, null, null, run);
+        HeldLease lease = new HeldLease("old", Claims.NONE, 1, 1, 0, false, null, null, null, run, null);
         List<String> names = List.of("h".repeat(1000), "h".repeat(1000));
         byte[] stored = Binary.encode(new ReplacedLease(lease, "new", 0, names, null));
 

@@ -101,8 +101,8 @@ class HoldsAcrossCellsTest {
 
     @ParameterizedTest
     @ValueSource(ints = {NA, EU})
-    void belowLevelThreeNothingIsStatedAndAWaiterIsStillAdmitted(int waiting) {
-        regions = Regions.atLevel(FeatureLevel.TWO);
+    void atTheLastReleasesLevelNothingIsStatedAndAWaiterIsStillAdmitted(int waiting) {
+        regions = Regions.atLevel(FeatureLevel.LAST_RELEASE);
         Set<String> named = watchGossip();
         String half = regions.admit(query(AP, 160, 50));
         String large = waitForMost(waiting, VALUE);

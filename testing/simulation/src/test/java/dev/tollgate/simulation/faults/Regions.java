@@ -56,6 +56,13 @@ final class Regions {
         stage.runFor(3);
     }
 
+    /** As during an upgrade. */
+    static Regions atLevel(int featureLevel, TenantLimit... tenants) {
+        Topology plain = ThreeContinents.TOPOLOGY;
+        return new Regions(new Stage(
+                new Topology(plain.sites(), plain.links(), List.of(tenants)), 3, 1, Invariant.class, featureLevel));
+    }
+
     static TenantLimit withDailyBudget(String tenant, double usd) {
         return new TenantLimit(tenant, null, null, null, null, null, null, usd, null, Map.of());
     }
