@@ -37,7 +37,7 @@ class ArchiveTest {
     @Test
     void anExistingCellMovesItsHistoryToTheArchiveAndAnswersEveryIdAsBefore() throws Exception {
         try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)
-                .foundedAt(FeatureLevel.TWO)
+                .foundedAt(FeatureLevel.FOUR)
                 .startAll()) {
             List<Decision> live = cell.admit("live", 1);
             List<QueryRecord> settled = cell.settle("old", 60);

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.model.FeatureLevel;
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.tollgate.admission.Request;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.Backup;
@@ -22,7 +24,6 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-<<<<<<< HEAD
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.Options;
@@ -31,11 +32,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileReaderIterator;
 import org.rocksdb.TableProperties;
-||||||| constructed merge base
-=======
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
->>>>>>> 55539368
 
 /** One replica's files are damaged, and it comes to hold the same history as the others without the operator. */
 class DamageTest {
@@ -46,7 +42,7 @@ class DamageTest {
     Path root;
 
     @ParameterizedTest
-    @CsvSource({"2, MANIFEST-", "3, history.smile"})
+    @CsvSource({"4, MANIFEST-", "5, history.smile"})
     void aCheckpointWhoseListOfTablesOrSegmentsIsCutShortIsNotOpened(int level, String listName) throws IOException {
         try (TestCell cell =
                 new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level).startAll()) {
@@ -69,7 +65,7 @@ class DamageTest {
 
     @Test
     void aTableThatKeepsTheHistoryFromOpeningIsSetAside() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(FeatureLevel.FOUR).startAll()) {
             cell.admitUntilPurged(0, 100);
             cell.awaitAgreement();
             cell.stop(0);
@@ -86,7 +82,7 @@ class DamageTest {
 
     @Test
     void aBadBlockEndsItsReplicaOnlyOnce() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(FeatureLevel.FOUR).startAll()) {
             cell.admitUntilPurged(0, 300);
             cell.awaitAgreement();
             cell.stopAll();
@@ -176,7 +172,6 @@ class DamageTest {
         }
     }
 
-<<<<<<< HEAD
     @Test
     void aRunningReplicaRepairsItsOpenSegment() throws IOException {
         try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
@@ -193,20 +188,11 @@ class DamageTest {
         }
     }
 
-    @Test
-    void inAnIdleCellTheFolderIsSoundOnceTheDamageIsCalledRepaired() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
-||||||| constructed merge base
-    @Test
-    void inAnIdleCellTheFolderIsSoundOnceTheDamageIsCalledRepaired() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
-=======
     @ParameterizedTest
-    @CsvSource({"2, OPTIONS-", "3, open-segment"})
+    @CsvSource({"4, OPTIONS-", "5, open-segment"})
     void inAnIdleCellTheFolderIsSoundOnceTheDamageIsCalledRepaired(int level, String name) throws IOException {
         try (TestCell cell =
                 new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level).startAll()) {
->>>>>>> 55539368
             cell.admitUntilPurged(0, 100);
             cell.admitted().forEach(decision -> cell.ask(new Request.Cancel(decision.id())));
             cell.awaitAgreement();
@@ -220,7 +206,7 @@ class DamageTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2, OPTIONS-", "3, open-segment"})
+    @CsvSource({"4, OPTIONS-", "5, open-segment"})
     void aLeaderWhoseDamageLastsMakesWay(int level, String name) throws IOException {
         try (TestCell cell =
                 new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level).startAll()) {

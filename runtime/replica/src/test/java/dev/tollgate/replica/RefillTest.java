@@ -26,7 +26,7 @@ class RefillTest {
     Path root;
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {4, 5})
     void aFollowerIsRefilledOverTlsFromTheReplicaWhoseFilesAreWhole(int level) throws Exception {
         Certificates authority = new Certificates(root.resolve("authority"));
         try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level)) {
@@ -51,7 +51,7 @@ class RefillTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {4, 5})
     void theScrubMendsALeaderWhileItGoesOnDeciding(int level) throws IOException {
         try (TestCell cell =
                 new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(level).startAll()) {
@@ -70,7 +70,7 @@ class RefillTest {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {2, 3})
+    @ValueSource(ints = {4, 5})
     void aBackupOfADamagedFileFailsAndLeavesNothing(int level) throws IOException {
         try (TestCell cell = new TestCell(
                         root,

@@ -73,14 +73,14 @@ class SegmentRepairTest {
     @Test
     void aCellMigratesOnceItsLevelRisesAndRefillsAReplicaThatStillHasTables() throws IOException {
         try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)
-                .foundedAt(FeatureLevel.TWO)
+                .foundedAt(FeatureLevel.FOUR)
                 .startAll()) {
             cell.admitUntilPurged(2, 150);
             cell.awaitAgreement();
             assertThat(DataFolder.existing(cell.folder(0)).history()).doesNotExist();
             cell.stop(2);
 
-            cell.ask(new Request.RaiseFeatureLevel(FeatureLevel.THREE));
+            cell.ask(new Request.RaiseFeatureLevel(FeatureLevel.FIVE));
             String early = cell.admitted().get(0).id();
             cell.ask(new Request.Cancel(early));
             TestCell.awaitTrue(() -> cell.hasMigrated(0) && cell.hasMigrated(1));

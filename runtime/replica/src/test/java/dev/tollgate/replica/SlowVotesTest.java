@@ -68,7 +68,6 @@ class SlowVotesTest {
             cell.awaitAgreement();
             cell.decideWithout(List.of(0), "without");
             long term = cell.get(cell.leader()).committed().term();
-            hideSlowness(cell.get(0));
             slowDownSyncs(cell.get(0));
             slowDownVotes(cell.get(0), true);
 
@@ -85,7 +84,6 @@ class SlowVotesTest {
         }
     }
 
-<<<<<<< HEAD
     @Test
     void aLeaderWhoseDiskAloneIsSlowMakesWay() throws Exception {
         try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
@@ -101,19 +99,6 @@ class SlowVotesTest {
         }
     }
 
-||||||| constructed merge base
-=======
-    /** A replica that says it is slow is not handed the lead. One of the last release never says so. */
-    private static void hideSlowness(Replica replica) throws Exception {
-        Object engine = Internals.read(Internals.read(replica, "consensus"), "engine");
-        Object fitness = Internals.read(Internals.read(engine, "participant"), "fitness");
-        Field sensors = Internals.field(fitness, "sensors");
-        Constructor<?> neverSampled = sensors.getType().getDeclaredConstructors()[0];
-        neverSampled.setAccessible(true);
-        sensors.set(fitness, neverSampled.newInstance(null, null));
-    }
-
->>>>>>> 55539368
     private static void slowDownSyncs(Replica replica) throws Exception {
         Object writer = Internals.read(Internals.division(replica).getRaftLog(), "fileLogWorker");
         Object machine = Internals.read(writer, "stateMachine");

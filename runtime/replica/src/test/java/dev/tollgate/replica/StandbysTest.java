@@ -139,7 +139,7 @@ class StandbysTest {
     @Test
     void noVoterIsReplacedUntilTheFeatureLevelHasRisen() throws IOException {
         try (TestCell cell =
-                new TestCell(root, 4, TestCell.SMALL, 0).withVoters(3).foundedAt(FeatureLevel.TWO)) {
+                new TestCell(root, 4, TestCell.SMALL, 0).withVoters(3).foundedAt(FeatureLevel.FOUR)) {
             cell.startAll().awaitAgreement();
             cell.stop(2);
             cell.replaceAfter(1);

@@ -8,13 +8,9 @@ import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
-<<<<<<< HEAD
-import dev.tollgate.placement.Policy;
-||||||| constructed merge base
-=======
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.QueryRecord;
->>>>>>> 55539368
+import dev.tollgate.placement.Policy;
 import dev.tollgate.ports.Ports;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.raft.RaftTuning;
@@ -130,7 +126,7 @@ public final class TestCell implements AutoCloseable {
         running.forEach((replica, up) -> up.readdress(config(replica)));
     }
 
-    /** Call it before any replica starts. Below level 3 the history is in RocksDB's tables. */
+    /** Call it before any replica starts. Below level 5 the history is in RocksDB's tables. */
     public TestCell foundedAt(int featureLevel) {
         config = config.foundedAt(featureLevel);
         return this;

@@ -14,7 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * A batch, and its bytes in the log. They are Smile below feature level 3, and packed from then on. A stored format.
+ * A batch, and its bytes in the log. They are Smile below feature level 5, and packed from then on. A stored format.
  *
  * <pre>
  * batch = PACKED epoch seq timeMs page...

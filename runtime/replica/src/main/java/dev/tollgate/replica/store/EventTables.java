@@ -40,7 +40,7 @@ import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
 /**
- * The history below feature level 3, in two RocksDB tables. {@code events} maps a seq to its event. The index maps an ID to the seq of its
+ * The history below feature level 5, in two RocksDB tables. {@code events} maps a seq to its event. The index maps an ID to the seq of its
  * decision, to which the release appends its cause. There is no write-ahead log: Raft's log is one.
  */
 final class EventTables implements AutoCloseable {

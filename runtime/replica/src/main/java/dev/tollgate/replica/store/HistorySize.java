@@ -1,7 +1,7 @@
 package dev.tollgate.replica.store;
 
 /**
- * How large a replica's history in segments is. All is zero below feature level 3.
+ * How large a replica's history in segments is. All is zero below feature level 5.
  *
  * @param unmigratedEvents those that are still only in the tables of an earlier release
  * @param archivedIds those of which it keeps only a hash

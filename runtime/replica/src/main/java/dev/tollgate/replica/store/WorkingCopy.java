@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
 
 /**
- * A checkpoint's history, opened to go on from. Below feature level 3 it is RocksDB's tables, which the last release can
+ * A checkpoint's history, opened to go on from. Below feature level 5 it is RocksDB's tables, which the last release can
  * read. From then on new events go into segments, and the tables answer for the earlier ones until those are migrated.
  * One thread writes, and any may read.
  */

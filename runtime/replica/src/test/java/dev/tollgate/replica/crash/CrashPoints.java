@@ -108,14 +108,8 @@ final class CrashPoints {
         Collections.shuffle(others, random);
         List<Scene> scenes = new ArrayList<>(others.subList(0, OTHER_SCENES_IN_A_SAMPLE));
         scenes.addAll(List.of(RESTART, LATE_VOLUME));
-<<<<<<< HEAD
         List<CrashPoint> points = new ArrayList<>(List.of(ALWAYS_SAMPLED, HALF_SEALED));
-||||||| constructed merge base
-        List<CrashPoint> points = new ArrayList<>(List.of(ALWAYS_SAMPLED));
-=======
-        List<CrashPoint> points = new ArrayList<>(List.of(ALWAYS_SAMPLED));
         points.add(new CrashPoint(MIGRATION, Crash.BLACKOUT, "sync /raft/GROUP/history", 1));
->>>>>>> 55539368
         // With no fault planted, these show that the writes before them were durable.
         PLANTS.stream().map(Plant::point).distinct().forEach(points::add);
         for (List<CrashPoint> found : find(scenes)) {

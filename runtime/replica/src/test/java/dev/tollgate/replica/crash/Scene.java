@@ -140,7 +140,7 @@ record Scene(Procedure procedure, Victim victim, Start start) {
     }
 
     private static Staged stageMigration(TestCell cell) throws IOException {
-        cell.foundedAt(FeatureLevel.TWO).start(0, 1, 2);
+        cell.foundedAt(FeatureLevel.FOUR).start(0, 1, 2);
         cell.admitUntilPurged(FOUNDER, 0);
         cell.awaitAgreement();
         return new Staged(FOUNDER, () -> {}, () -> {

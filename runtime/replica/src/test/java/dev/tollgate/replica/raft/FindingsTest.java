@@ -65,8 +65,8 @@ class FindingsTest {
             case "old" -> findings.runsAnOlderRelease(follower);
             default -> {
                 Position at = new Position(1, word.contains(">") ? 8 : 7);
-                Mark theirs = new Mark(at, word.charAt(0), word.contains("+") ? 6 : word.contains("-") ? 4 : 5, 0);
-                findings.compared(follower, new Mark(at, 'a', 5, 0), theirs, word.contains("!"));
+                Mark theirs = new Mark(at, word.charAt(0), word.contains("+") ? 6 : word.contains("-") ? 4 : 5, 0, 9);
+                findings.compared(follower, new Mark(at, 'a', 5, 0, 9), theirs, word.contains("!"));
             }
         }
     }
@@ -113,6 +113,6 @@ class FindingsTest {
     }
 
     private static Mark mark(char digest, long undigested) {
-        return new Mark(new Position(1, 1000 - undigested), digest, 5, undigested);
+        return new Mark(new Position(1, 1000 - undigested), digest, 5, undigested, 2000);
     }
 }

@@ -43,7 +43,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * What Ratis does without promising to, and this package leans on. package-info has the whole list. Here a bare server
+ * What Ratis does without promising to, and this package leans on. docs/ratis.md has the whole list. Here a bare server
  * "a" has two peers that never answer.
  */
 @Timeout(60)

@@ -114,6 +114,9 @@ final class VirtualCell {
                     new Checkup.Reading((double) delays.syncMs(), delays.takeLateMs(), cores, full),
                     others().values(),
                     nowMs);
+            if (!equals(leader)) {
+                checkup.follows();
+            }
             if (nowMs % POLL_MS == 0) {
                 told = checkup.vitals();
             }

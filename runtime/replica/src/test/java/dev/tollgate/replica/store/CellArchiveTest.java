@@ -420,7 +420,7 @@ class CellArchiveTest {
     }
 
     private LogStanding standing(long term) {
-        return new LogStanding(Histories.OWNER, "id", new StampedPosition(new Position(term, lastSeq), -term), logged);
+        return new LogStanding(Histories.OWNER, "id", new StampedPosition(new Position(term, lastSeq), -term), logged, agreedSeq);
     }
 
     private CellArchive archive(long branch) {
