@@ -232,8 +232,8 @@ class LateInputsTest implements Outbox {
         long[] lent = {0, 5000};
         Message.Grant grant =
                 new Message.Grant(new TermRequest(1, now, 0, next.version(), 0, List.of(), null), 0, 0, null);
-        Message.Offer offer = new Message.Offer(lent, new long[2], new long[2], null, lent, grant, null);
-        Message.Demand demand = new Message.Demand(new long[1], new long[1], new boolean[1], null, null, null);
+        Message.Offer offer = new Message.Offer(lent, new long[2], new long[2], null, lent, grant, null, null, null, null);
+        Message.Demand demand = new Message.Demand(new long[1], new long[1], new boolean[1], null, null, null, null, null);
         leader.receive(
                 new Message.Gossip(0, 1, ++now, next.version(), next, List.of(), offer, demand, new double[0], STATUS),
                 now);
@@ -392,9 +392,9 @@ class LateInputsTest implements Outbox {
         TermRequest asked = new TermRequest(1, now, 0, 1, 0, List.of(), null);
         Message.Grant grant = new Message.Grant(asked, 0, 0, null);
         Message.Offer offer =
-                new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, null, null, grant, null);
+                new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, null, null, grant, null, null, null, null);
         Message.Demand demand =
-                new Message.Demand(new long[] {returned}, new long[1], new boolean[1], null, null, null);
+                new Message.Demand(new long[] {returned}, new long[1], new boolean[1], null, null, null, null, null);
         long version = config == null ? 1 : config.version();
         leader.receive(
                 new Message.Gossip(cell, 1, ++now, version, config, fenced, offer, demand, new double[0], STATUS), now);
