@@ -3,6 +3,8 @@ package dev.tollgate.replica;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.objects.ObjectInfo;
+import java.io.UncheckedIOException;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Decision;
@@ -58,6 +60,55 @@ class ArchiveTest {
             cell.assertKeeps(live);
             assertThat(TestCell.history(cell.get(2))).startsWith(events.toArray(Event[]::new));
             assertThat(cell.ask(new Request.ReadQuery("old57"))).isEqualTo(new Answer.Asked(Samples.query("old57")));
+        }
+    }
+
+    /** Straight from level 3, so the old events are digested while they are being migrated. */
+    @Test
+    void aCellThatRestartsDuringItsMigrationArchivesNothingUntilItHasComparedItsOldEvents() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)
+                .foundedAt(FeatureLevel.THREE)
+                .archivingIn(store())
+                .startAll()) {
+            List<QueryRecord> settled = cell.settle("old", 60);
+            cancelMany(cell, 20_000);
+            cell.awaitAgreement();
+            List<Event> events = TestCell.history(cell.get(cell.leader()));
+
+            cell.ask(new Request.RaiseFeatureLevel(FeatureLevel.FIVE));
+            TestCell.awaitTrue(() -> cell.get(1).historySize().sealedSegments() > 0);
+            cell.stopAll();
+            cell.startAll();
+            TestCell.awaitTrue(() -> {
+                boolean hasEvents = !eventObjects().isEmpty();
+                long undigested = cell.get(cell.leader()).ledger().progress().undigestedEvents();
+                assertThat(hasEvents && undigested > 0).as("an upload with %d undigested", undigested).isFalse();
+                return hasEvents;
+            });
+
+            fillUntilArchived(cell, settled.size());
+            cell.awaitAgreement();
+            assertAnswers(cell, settled);
+            for (int replica = 0; replica < 3; replica++) {
+                assertThat(TestCell.history(cell.get(replica)).subList(0, events.size())).isEqualTo(events);
+                assertThat(cell.get(replica).admission("old0")).isIn(events);
+            }
+        }
+    }
+
+    private static void cancelMany(TestCell cell, int count) {
+        for (int first = 0; first < count; first += 500) {
+            Replica leader = cell.get(cell.leader());
+            IntStream.range(first, first + 500).forEach(id -> leader.request(new Request.Cancel("many" + id), answer -> {}));
+            cell.ask(new Request.Sync());
+        }
+    }
+
+    private List<String> eventObjects() {
+        try (ObjectStore objects = ObjectStore.open("file://" + store(), null)) {
+            return objects.listAll("").stream().map(ObjectInfo::key).filter(key -> key.endsWith(".events")).toList();
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
         }
     }
 

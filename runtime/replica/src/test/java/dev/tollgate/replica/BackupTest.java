@@ -3,6 +3,9 @@ package dev.tollgate.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.replica.store.Folders;
+import dev.tollgate.replica.store.Checkpoint;
+import java.util.List;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.CatchUpOrder;
 import dev.tollgate.replica.store.Checkpoints;
@@ -103,6 +106,28 @@ class BackupTest {
                             .latest()
                             .position())
                     .isEqualTo(new Checkpoints(data).latest().position());
+        }
+    }
+
+    @Test
+    void aBackupHasItsOwnCopiesOfTheSegments(@TempDir Path root) throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            cell.admitUntilPurged(1, 100);
+            cell.awaitAgreement();
+            cell.stopAll();
+            DataFolder data = DataFolder.existing(cell.folder(1));
+
+            Backup.take(data, root.resolve("monday"));
+            Backup.takeReadOnly(data, root.resolve("tuesday"));
+            for (Path file : Folders.list(data.history())) {
+                DamageTest.flipBit(file, 0);
+            }
+
+            for (String day : List.of("monday", "tuesday")) {
+                Checkpoint saved = new Checkpoints(DataFolder.existing(root.resolve(day))).latest();
+                assertThat(saved.sharedFiles()).isNotEmpty();
+                saved.verify();
+            }
         }
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.replica.store.DamagedFileException;
 import dev.tollgate.model.FeatureLevel;
 import org.junit.jupiter.params.provider.CsvSource;
 import dev.tollgate.admission.Request;
@@ -96,6 +97,27 @@ class DamageTest {
             cell.start(0);
 
             assertThatCode(() -> cell.get(0).events(0, 1)).doesNotThrowAnyException();
+            cell.start(1, 2);
+            cell.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aBadBlockInASegmentEndsItsReplicaOnlyOnce() throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            cell.admitUntilPurged(0, 300);
+            cell.awaitAgreement();
+            cell.stopAll();
+            latest(cell, 0).sharedFiles().stream()
+                    .filter(file -> file.getFileName().toString().matches("1-.*events"))
+                    .forEach(segment -> flipBit(segment, 200));
+            cell.start(0);
+            assertThatThrownBy(() -> cell.get(0).events(0, 10)).hasRootCauseInstanceOf(DamagedFileException.class);
+            cell.stop(0);
+
+            cell.start(0);
+
+            assertThatCode(() -> cell.get(0).events(0, 10)).doesNotThrowAnyException();
             cell.start(1, 2);
             cell.awaitAgreement();
         }

@@ -3,6 +3,7 @@ package dev.tollgate.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.model.Capability;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
@@ -448,6 +449,11 @@ class OldCheckpointReadingTest implements Consensus.Listener {
     public void failed(Throwable cause) {
         fault = fault == null ? cause : fault;
         failureMayReturn.join();
+    }
+
+    @Override
+    public boolean has(Capability capability) {
+        return false;
     }
 
     @Override

@@ -2,6 +2,11 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.replica.raft.Duty;
+import dev.tollgate.objects.ObjectStore;
+import dev.tollgate.model.QueryRecord;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.History;
@@ -91,18 +96,7 @@ class PartingTest {
         try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
             cell.admit("before", 5);
             cell.awaitAgreement();
-            for (int replica = 0; replica < 3; replica++) {
-                cell.setCut(replica, true);
-            }
-            for (int replica = 0; replica < 3; replica++) {
-                DivisionInfo info = Internals.division(cell.get(replica)).getInfo();
-                TestCell.awaitTrue(() -> !info.isLeader());
-            }
-            fillEverySite(cell.get(1));
-            cell.cutOff(List.of(0));
-
-            TestCell.awaitTrue(
-                    () -> (cell.get(1).obstacle() + " " + cell.get(2).obstacle()).contains("ledgers differ"));
+            partOneFromTwoWithoutZero(cell);
             assertThat(cell.findLeader()).isEmpty();
             cell.cutOff(List.of());
             cell.admit("after", 5);
@@ -136,6 +130,72 @@ class PartingTest {
             cell.awaitAgreement();
             cell.assertKeeps(cell.admitted());
         }
+    }
+
+    @Test
+    void aPartedFollowerLeavesTheArchiveAloneAndKeepsItsOwnEvents() throws Exception {
+        Path store = root.resolve("store");
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).archivingIn(store).startAll()) {
+            cell.awaitAgreement();
+            int leader = cell.leader();
+            int parted = (leader + 1) % 3;
+            cell.mayPart.add(parted);
+            // Only a request for a checkpoint has this as text, so the follower stays parted.
+            String group = DataFolder.existing(cell.folder(parted)).identity().group().toString();
+            IntStream.range(0, 3).forEach(other -> cell.proxy(parted, other).ban(group));
+            recordEveryEndingAsCancelled(cell.get(parted));
+
+            List<QueryRecord> settled = new ArrayList<>();
+            TestCell.awaitTrue(() -> {
+                settled.addAll(cell.settle("q" + settled.size() + "-", 1));
+                return cell.get((leader + 2) % 3).historySize().archivedIds() >= 50;
+            });
+
+            assertThat(cell.get(parted).historySize().archivedIds()).isZero();
+            for (QueryRecord record : settled) {
+                assertThat(cell.ask(new Request.Get(record.id()))).isEqualTo(new Answer.Recorded(record));
+            }
+            try (ObjectStore objects = ObjectStore.open("file://" + store, null)) {
+                assertThat(objects.listAll("").stream().filter(one -> one.key().matches(".*/segments/\\d+-1-.*")))
+                        .hasSize(1);
+            }
+        }
+    }
+
+    @Test
+    void aDisputedLeaderBringsInNoStandbyToBackIt() throws Exception {
+        try (TestCell cell = new TestCell(root, 4, TestCell.PLAIN, 0).withVoters(3).startAll()) {
+            cell.admit("before", 5);
+            cell.awaitAgreement();
+            partOneFromTwoWithoutZero(cell);
+
+            cell.replaceAfter(1);
+            // A leader that serves swaps within the time that either of these takes.
+            cell.assertNobodyLeads();
+            cell.assertNobodyLeads();
+            assertThat(cell.get(3).duty()).isEqualTo(Duty.STANDBY);
+            assertThat(Internals.division(cell.get(1)).getRaftConf().getCurrentPeers()).hasSize(3);
+
+            cell.replaceAfter(Integer.MAX_VALUE);
+            cell.cutOff(List.of());
+            awaitRefill(cell, 1);
+            cell.assertKeeps(cell.admitted());
+        }
+    }
+
+    private static void partOneFromTwoWithoutZero(TestCell cell) throws Exception {
+            for (int replica = 0; replica < 3; replica++) {
+                cell.setCut(replica, true);
+            }
+            for (int replica = 0; replica < 3; replica++) {
+                DivisionInfo info = Internals.division(cell.get(replica)).getInfo();
+                TestCell.awaitTrue(() -> !info.isLeader());
+            }
+            fillEverySite(cell.get(1));
+            cell.cutOff(List.of(0));
+
+            TestCell.awaitTrue(
+                    () -> (cell.get(1).obstacle() + " " + cell.get(2).obstacle()).contains("ledgers differ"));
     }
 
     private static void recordEveryEndingAsCancelled(Replica replica) throws Exception {

@@ -2,6 +2,8 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.replica.store.DamagedFileException;
+import dev.tollgate.replica.store.Inspection;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Lease;
@@ -60,13 +62,14 @@ class SegmentRepairTest {
             cell.stop(victim);
             Path first = files(cell, victim, ".events").get(0);
             Files.write(first, new byte[(int) Files.size(first)]);
-            data.markForFullCheck();
+            Inspection.noteFault(data, new DamagedFileException(first, "a block has a wrong length"));
+            assertThat(data.root().resolve("bad-block")).exists();
             cell.admitted().stream().limit(20).forEach(decision -> cell.ask(new Request.Cancel(decision.id())));
 
             cell.start(victim);
             cell.awaitAgreement();
             assertKnowsAll(cell, victim);
-            assertThat(data.root().resolve("check-all")).doesNotExist();
+            assertThat(data.root().resolve("bad-block")).doesNotExist();
         }
     }
 

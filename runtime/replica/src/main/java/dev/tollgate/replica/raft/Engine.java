@@ -1,5 +1,6 @@
 package dev.tollgate.replica.raft;
 
+import java.util.List;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.replica.refill.CheckpointService;
 import dev.tollgate.replica.refill.Refill;
@@ -17,9 +18,8 @@ import dev.tollgate.transport.Tls;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.apache.ratis.conf.Parameters;
@@ -40,9 +40,6 @@ final class Engine implements Closeable {
 
     /** A copy that is younger may still hold, if it is written back over the very same files. */
     private static final long SEAL_RENEWAL_MS = 1000;
-
-    /** Each has a thread, since a hung disk holds up some. */
-    private static final int CHORES = 10;
 
     /** What stays the same from one opening to the next. */
     record Setting(
@@ -67,8 +64,7 @@ final class Engine implements Closeable {
 
     private final Consensus.Listener listener;
     private final Seal seal;
-    private final ScheduledExecutorService watcher =
-            Executors.newScheduledThreadPool(CHORES, Threads.named("raft-watcher"));
+    private final ScheduledThreadPoolExecutor watcher = new ScheduledThreadPoolExecutor(1, Threads.named("raft-watcher"));
     private final LogKeeper logKeeper;
     private final StandIn standIn;
     private final RaftServer server;
@@ -136,16 +132,19 @@ final class Engine implements Closeable {
         SafeTermStorage.install(log.division(), new TermFile(participant.data), listener::failed);
         keeper.start();
         CheckQuorum checkQuorum = new CheckQuorum(log, participant.poller);
-        watcher.execute(() -> repeat(() -> maintain(onStranger)));
-        watcher.execute(() -> repeat(participant::watchLeader));
-        watcher.execute(() -> repeat(() -> participant.ledgerCheck.step(participant.members())));
-        watcher.execute(() -> repeat(standIn::step));
-        watcher.execute(() -> repeat(checkQuorum::step));
-        watcher.execute(() -> repeat(() -> participant.watchFitness(isDamaged())));
-        watcher.execute(() -> repeat(participant.sensors::watchDelays));
-        watcher.execute(() -> repeat(participant.sensors::watchSpace));
-        watcher.execute(() -> repeat(this::tendFiles));
-        watcher.execute(() -> repeat(this::renewSeal));
+        List<Chore> chores = List.of(() -> maintain(onStranger),
+participant::watchLeader,
+() -> participant.ledgerCheck.step(participant.members()),
+standIn::step,
+checkQuorum::step,
+() -> participant.watchFitness(isDamaged()),
+participant.sensors::watchDelays,
+participant.sensors::watchSpace,
+this::tendFiles,
+this::renewSeal);
+        // Each has a thread, since a hung disk holds up some.
+        watcher.setCorePoolSize(chores.size());
+        chores.forEach(chore -> watcher.execute(() -> repeat(chore)));
     }
 
     private long maintain(Runnable onStranger) throws IOException {

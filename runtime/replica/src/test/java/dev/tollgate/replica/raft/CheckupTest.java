@@ -2,6 +2,9 @@ package dev.tollgate.replica.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
 import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.replica.raft.VirtualCell.Machine;
 import java.util.stream.IntStream;
@@ -38,6 +41,28 @@ class CheckupTest {
             cell.pass(150);
             assertThat(cell.leader).isSameAs(sick);
         }
+    }
+
+    @Test
+    void aHandoverThatFailsIsTriedWithTheNextFollowerAfterTwiceTheWait() {
+        Vitals well = new Vitals(1, 1, 1, List.of(), false);
+        Map<String, Vitals> followers = new TreeMap<>(Map.of("one", well, "two", well));
+        Checkup checkup = new Checkup(0);
+        Map<Long, String> triesBySecond = new TreeMap<>();
+
+        for (long second = 0; second < 70; second++) {
+            if (second == 60) {
+                checkup.follows();
+            }
+            checkup.review(new Checkup.Reading(1, 1, 1, true), followers.values(), second * 1000);
+            String successor = checkup.successor(followers, some -> true).orElse(null);
+            if (successor != null) {
+                triesBySecond.put(second, successor);
+                checkup.handedOver();
+            }
+        }
+
+        assertThat(triesBySecond).hasToString("{0=one, 6=two, 18=one, 42=two, 60=one, 66=two}");
     }
 
     @ParameterizedTest

@@ -98,6 +98,40 @@ class FindingsTest {
         assertThat(findings.judge(THREE).overruled()).containsExactly("one");
     }
 
+    @Test
+    void eventsAreAgreedOnlyAsFarAsMostVotersShareThem() {
+        List<String> five = List.of("self", "one", "two", "three", "four");
+        Findings findings = new Findings(1, "self");
+        assertThat(findings.agreedSeq(List.of("self"), upTo(90))).isEqualTo(90);
+        assertThat(findings.agreedSeq(THREE, upTo(90))).isZero();
+
+        findings.compared("one", upTo(80), upTo(80), false);
+        findings.compared("standby", upTo(90), upTo(90), false);
+        assertThat(findings.agreedSeq(THREE, upTo(90))).isEqualTo(80);
+        assertThat(findings.agreedSeq(five.subList(0, 4), upTo(90))).isZero();
+        assertThat(findings.agreedSeq(five, upTo(90))).isZero();
+
+        findings.compared("two", upTo(70), upTo(70), false);
+        findings.compared("three", upTo(90), mark('x', 0), false);
+        assertThat(findings.agreedSeq(five, upTo(90))).isEqualTo(70);
+    }
+
+    @Test
+    void noEventIsAgreedWhileOldOnesAreUndigested() {
+        Findings findings = new Findings(1, "self");
+        findings.compared("one", mark('a', 1), mark('a', 1), false);
+
+        assertThat(findings.agreedSeq(List.of("self"), mark('a', 1))).isZero();
+        assertThat(findings.agreedSeq(THREE, mark('b', 0))).isZero();
+
+        findings.compared("one", mark('b', 0), mark('b', 0), false);
+        assertThat(findings.agreedSeq(THREE, mark('b', 0))).isEqualTo(2000);
+    }
+
+    private static Mark upTo(long events) {
+        return new Mark(new Position(1, events), events, 5, 0, events);
+    }
+
     /** The other's last answer is from before those events were read, and is examined again at each step. */
     private static Findings afterOneFollowersOldEventsDiffer() {
         Findings findings = new Findings(1, "self");

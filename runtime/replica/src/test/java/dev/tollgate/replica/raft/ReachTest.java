@@ -29,7 +29,7 @@ class ReachTest implements StatusPoller.Line {
 
     private void awaitAnswers(Reach reach, long term) throws InterruptedException {
         while (!reach.answering(OTHERS, term).equals(answering)) {
-            reach.step(OTHERS, term);
+            reach.step(OTHERS, term, Reach.KEEP_IN_TOUCH_NANOS);
             assertThat(reach.answering(OTHERS, term)).isSubsetOf(answering);
             Thread.sleep(10);
         }

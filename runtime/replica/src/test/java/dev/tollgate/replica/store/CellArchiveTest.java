@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.ledger.ArchiveException;
 import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.model.ArchivedCell;
@@ -39,6 +42,7 @@ class CellArchiveTest {
     private ObjectStore store;
     private ArchiveMark logged;
     private long lastSeq;
+    private long agreedSeq = Long.MAX_VALUE;
 
     @BeforeEach
     void open() throws IOException {
@@ -351,6 +355,87 @@ class CellArchiveTest {
         }
     }
 
+    @Test
+    void aLeaderUploadsNoEventThatTheOthersHaveYetToAgreeOn() throws IOException {
+        ArchiveWriter writer = leader(1, 0);
+        settle(100);
+        for (long agreed : new long[] {0, 2, 4, 120}) {
+            agreedSeq = agreed;
+            uploadAll(writer);
+
+            assertThat(archive(0).lastSeq()).isEqualTo(agreed);
+        }
+    }
+
+    @Test
+    void aReplicaThatIsNotKnownToMatchItsLeaderNeitherUploadsNorDeletes() throws IOException {
+        settle(200);
+        archiveAndTrim(leader(1, 0));
+        store.delete(archive(0).segments().get(0).object().key());
+        List<ObjectInfo> before = store.listAll("");
+        HistorySize size = history.size();
+        agreedSeq = 0;
+
+        dropCopies();
+        new LocalCopies(store, root.resolve("again")).mendArchive(history, standing(1), 0);
+
+        assertThat(store.listAll("")).isEqualTo(before);
+        assertThat(history.size().sealedSegments()).isEqualTo(size.sealedSegments());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {700, 2000})
+    void otherEventsForAnArchivedRangeAreRefusedAndTheirCopiesKept(int segmentBytes) throws IOException {
+        settle(200);
+        List<Event> right = Histories.all(history);
+        uploadAll(leader(1, 0));
+        List<ObjectInfo> before = store.listAll("");
+        history.close();
+        history = new DiskHistory(data.scratch().resolve("history"), null, segmentBytes, faults::add);
+        history.useSegments(Histories.OWNER);
+        lastSeq = 0;
+        settle(200, Lease.State.CANCELLED);
+        history.leaveToArchive(logged.lastSeq());
+        TestCell.awaitTrue(() -> history.trimmedSeq() > 0);
+
+        assertThatThrownBy(this::dropCopies).hasMessageContaining("has another event 2 ");
+        assertThatThrownBy(() -> new LocalCopies(store, root.resolve("again")).mendArchive(history, standing(1), 0))
+                .hasMessageContaining("has another event 2 ");
+        logged = new ArchiveMark(0, 0);
+        assertThatThrownBy(leader(2, 0)::uploadSegment).hasMessageContaining("has another event 2 ");
+
+        assertThat(store.listAll("")).isEqualTo(before);
+        assertThat(all(archive(0))).isEqualTo(right);
+        assertThat(Histories.all(history)).hasSize(400);
+    }
+
+    @Test
+    void anAdmissionIsFoundInTheArchiveAndInARestoredHistory() throws IOException {
+        settle(200);
+        archiveAndRestart(leader(1, 0));
+        WholeHistory whole = new WholeHistory("eu", () -> history, () -> standing(1), store);
+        ArchivedCell kept = ArchivedCell.of("eu", Histories.OWNER.generation(), 0, lastSeq);
+
+        assertThat(history.admission("q3")).isNull();
+        assertThat(whole.admission("q3")).isEqualTo(Histories.admit(3));
+        assertThat(whole.admission("q399")).isEqualTo(Histories.admit(399));
+        assertThat(whole.admission("new")).isNull();
+        try (EarlierGenerations earlier = new EarlierGenerations(store, "id", root.resolve("cache"))) {
+            TestCell.awaitTrue(() -> catchThrowable(() -> earlier.admission(kept, "new")) == null);
+            assertThat(earlier.admission(kept, "new")).isNull();
+            assertThat(earlier.admission(kept, "q3")).isEqualTo(Histories.admit(3));
+        }
+    }
+
+    @Test
+    void readingBackIntoTheArchiveFailsAndDoesNotPassForTheStartOfTheHistory() throws IOException {
+        settle(200);
+        archiveAndRestart(leader(1, 0));
+
+        assertThatThrownBy(() -> history.eventsBackFrom(3, 3)).hasRootCauseMessage("Only the archive has event 3.");
+        faults.clear();
+    }
+
     private void unmount() throws IOException {
         Files.move(root.resolve("store"), root.resolve("share"));
         Files.createDirectory(root.resolve("store"));
@@ -395,10 +480,14 @@ class CellArchiveTest {
     }
 
     private void settle(int count) {
+        settle(count, Lease.State.COMPLETED);
+    }
+
+    private void settle(int count, Lease.State ending) {
         for (int made = 0; made < count; made++) {
             Event.Admit admit = Histories.admit(++lastSeq);
             history.append(admit);
-            history.append(new Event.Release(++lastSeq, Instant.EPOCH, admit.id(), Lease.State.COMPLETED, null));
+            history.append(new Event.Release(++lastSeq, Instant.EPOCH, admit.id(), ending, null));
             history.endBatch();
         }
         history.events(0, 1);

@@ -3,6 +3,7 @@ package dev.tollgate.replica.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.model.Actual;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Entry;
@@ -267,6 +268,93 @@ class SegmentsTest {
                         .isEqualTo(new Decided(
                                 event.query(), event.decision(), seq <= last - 1500 ? Lease.State.EXPIRED : null));
             }
+        }
+    }
+
+    @Test
+    void oldEventsAndAdmissionsReadTheSameBeforeDuringAndAfterAMigration() throws IOException {
+        DataFolder data = Histories.folder(root);
+        try (DiskHistory history = open(data, null)) {
+            Histories.admit(history, 1, 1500);
+            assertReadsBack(history, 1500);
+            history.useSegments(Histories.OWNER);
+            Histories.admit(history, 1501, 1600);
+            history.append(new Event.Release(1601, Instant.EPOCH, "q7", Lease.State.EXPIRED, null));
+            history.endBatch();
+
+            TestCell.awaitTrue(() -> {
+                assertReadsBack(history, 1600);
+                return history.size().unmigratedEvents() == 0;
+            });
+            Histories.save(history, data, 1601);
+        }
+        try (DiskHistory history = open(data, new Checkpoints(data).latest())) {
+            assertReadsBack(history, 1600);
+        }
+    }
+
+    private static void assertReadsBack(DiskHistory history, long lastSeq) {
+        for (long seq = lastSeq; seq > 0; ) {
+            List<Event> page = history.eventsBackFrom(seq, 333);
+            assertThat(page).hasSizeBetween(1, 333);
+            for (Event event : page) {
+                assertThat(event).isEqualTo(Histories.admit(seq--));
+            }
+        }
+        for (long seq : new long[] {1, 7, 1500, lastSeq}) {
+            assertThat(history.admittedAt("q" + seq)).contains(Instant.EPOCH);
+            assertThat(history.admission("q" + seq)).isEqualTo(Histories.admit(seq));
+        }
+        assertThat(history.admission("new")).isNull();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReportComesBackFromSegmentsAndIsNoDecision(boolean migrated) throws IOException {
+        DataFolder data = Histories.folder(root);
+        Event.Report report = new Event.Report(2, Instant.ofEpochMilli(77), "q1", new Actual(1.5, 1 / 3.0));
+        try (DiskHistory history = open(data, null)) {
+            if (!migrated) {
+                history.useSegments(Histories.OWNER);
+            }
+            Histories.admit(history, 1, 1);
+            history.append(report);
+            history.endBatch();
+            history.useSegments(Histories.OWNER);
+            Histories.admit(history, 3, EVENTS);
+            history.events(0, 1);
+            TestCell.awaitTrue(() -> history.size().unmigratedEvents() == 0);
+            Histories.save(history, data, EVENTS);
+        }
+
+        try (DiskHistory history = open(data, new Checkpoints(data).latest())) {
+            List<Event> inSegments = new ArrayList<>();
+            history.inSegments(store -> store.blocksFrom(2).get(0).read(2, inSegments::add), false);
+            assertThat(inSegments).startsWith(report);
+            assertThat(history.find("q1").settled()).isFalse();
+            assertThat(history.admission("q1")).isEqualTo(Histories.admit(1));
+        }
+    }
+
+    @Test
+    void aPartedCheckpointKeepsItsSegmentsOnceItIsReplaced() throws IOException {
+        DataFolder data = Histories.folder(root);
+        Checkpoint parted = saved(data, Histories.OWNER);
+        Checkpoints checkpoints = new Checkpoints(data);
+
+        checkpoints.keepAsParted();
+        try (DiskHistory other = open(data, null)) {
+            other.useSegments(new HistoryOwner("cluster", "eu", 8));
+            Histories.admit(other, 1, EVENTS + 1);
+            Histories.save(other, data, EVENTS + 1);
+        }
+        checkpoints.dropAllBut(1);
+
+        assertThat(parted.sharedFiles()).isNotEmpty().noneMatch(Files::exists);
+        Checkpoint kept = Checkpoint.at(Files.move(data.parted(), root.resolve(parted.folder().getFileName())));
+        kept.verify();
+        try (DiskHistory history = open(data, kept)) {
+            assertThat(Histories.all(history)).hasSize(EVENTS);
         }
     }
 
