@@ -415,7 +415,6 @@ test("a lapsed loan is not added to a current one, and a stranded quota is only 
   await opened.close();
 });
 
-<<<<<<< HEAD
 /** A day of 14 tenants, the first of which has the most refusals, and of one incident. */
 async function madeUpDay() {
   const day = await (await page.request.get(`${cluster.url}/v1/activity`, { headers: authorized() })).json();
@@ -490,8 +489,6 @@ test("on a phone, the answer to a search comes into view past the problems", asy
   await opened.close();
 });
 
-||||||| constructed merge base
-=======
 test("a query's deadline, floor and speed are shown, and a speed that cannot be read is not the last one", async () => {
   const row = (id, more) => ({ id, tenant: "t", cores: 8, sites: ["a"], usd: 0, blocked_by: [], ...more });
   const timed = (id, floor, more) => row(id, { floor, finish_within_s: 90, ...more });
@@ -552,14 +549,14 @@ test("an incident's refusals are counted by tenant, and the tenants' rows keep t
   assert.equal(await opened.innerText(":focus"), "t12");
 
   await opened.click("#incidents [data-list]");
-  await has("#list-tally", /^3 refused: t1 \(2\) t0 \(1\)$/);
-  await opened.click("#list-tally [data-tenant=t0]");
+  await has("#tally", /^3 refused, as of .*t1: 2t0: 1$/);
+  await opened.click("#tally [data-tenant=t0]");
   await has("#list", /No query that fits the filter was refused from .* to /);
   await opened.close();
 });
 
 test("on a phone, Find brings its answer into view, and names a client that has stopped asking", async () => {
-  const row = { id: "q", tenant: "t", time: new Date(), cores: 1, sites: [], blocked_by: [], usd: 0, unattended: true };
+  const row = { id: "q", tenant: "t", time: new Date(), cores: 1, sites: [], blocked_by: [], usd: 0, reason: "not_asked" };
   const routes = { "/v1/queries?*": { queries: [row], missing_cells: [] }, "/v1/queries/q?*": { decision: "pending" } };
   const opened = await openMadeUp(TOPOLOGY, { viewport: { width: 390, height: 400 } }, routes);
   await opened.locator("#totals > *").first().waitFor();
@@ -570,7 +567,6 @@ test("on a phone, Find brings its answer into view, and names a client that has 
   await opened.close();
 });
 
->>>>>>> 55539368
 test("a paused node is named, and its figures are not passed off as fresh", async () => {
   cluster.signalOwnNode("SIGSTOP");
   await shows("body.stale #stale", new RegExp(`${cluster.node}, does not answer.* \\d+ s ago`));

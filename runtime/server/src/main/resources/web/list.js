@@ -1,13 +1,8 @@
 import { get, hasToken, poll } from "./api.js";
 import { action, byId, html, render, table } from "./dom.js";
 import { isDown } from "./map.js";
-<<<<<<< HEAD
-import { showTally } from "./tally.js";
-||||||| constructed merge base
-=======
 import { addSpeeds, isLate, slowedBy, speedText } from "./pace.js";
-import { tallyRefusals } from "./tally.js";
->>>>>>> 55539368
+import { showTally } from "./tally.js";
 import { clock, dollars, number } from "./units.js";
 
 const PERIOD_MS = 3000;
@@ -63,15 +58,6 @@ function start() {
   draw("Looking…");
   showTally(shown.filter);
   refresh();
-  showTally(shown.filter);
-}
-
-async function showTally(filter) {
-  byId("list-tally").hidden = true;
-  const tally = filter.from ? await tallyRefusals(filter) : [];
-  if (filter !== shown.filter || tally.length === 0) return;
-  render(byId("list-tally"), tally, filter.to ? [] : ` by ${clock(Date.now())}`);
-  byId("list-tally").hidden = false;
 }
 
 async function load(cursor) {
@@ -116,25 +102,11 @@ async function recheck() {
   drawWithNotes();
 }
 
-const spanText = ({ from, to }) => `${clock(from)} ${to ? `to ${clock(to)}` : "on"}`;
-
 function drawWithNotes() {
   const { filter, missing, pages, loadedAt } = shown;
-<<<<<<< HEAD
-
-||||||| constructed merge base
-  const { from, to } = filter;
-=======
->>>>>>> 55539368
   const cure = pages > 1 ? "Press Filter" : "Leave the list";
   const notes = [
-<<<<<<< HEAD
     filter.from ? `From ${spanOf(filter)}.` : "",
-||||||| constructed merge base
-    from ? `From ${clock(from)} ${to ? `to ${clock(to)}` : "on"}.` : "",
-=======
-    filter.from ? `From ${spanText(filter)}.` : "",
->>>>>>> 55539368
     missing.length > 0 ? `Left out, since no answer came: ${missing.join(", ")}.` : "",
     isHeld() ? `Nothing is added since ${clock(loadedAt)}. ${cure} to follow it again.` : `As of ${clock(loadedAt)}.`,
   ];
@@ -144,28 +116,21 @@ function drawWithNotes() {
 function draw(note, troubled = false) {
   const { filter, rows, next, pages } = shown;
   const running = filter.state === "running";
-  const row = ({ id, tenant, time, cores, sites, usd, reason, blocked_by: blockers, gone, unattended }) => [
+  const row = ({ id, tenant, time, cores, sites, usd, reason, blocked_by: blockers, gone }) => [
     [action({ find: id }, id), gone ? [" ", html("b", { class: "warning" }, gone)] : []],
     tenant,
     time ? clock(time) : "?",
     number(cores),
     [few(sites), running && !gone ? downAmong(sites) : []],
-    ...(running ? [dollars(usd)] : [unattended ? "its client has stopped asking" : (reason ?? ""), few(blockers)]),
+    ...(running ? [dollars(usd)] : [reason ?? "", few(blockers)]),
   ];
   const headings = ["ID", "tenant", TIME_HEADINGS[filter.state], "cores>"];
   headings.push(...(running ? ["works at", "bill>"] : ["data at", "reason", "in the way"]));
   const timed = rows.some((one) => one.finish_within_s !== undefined || one.floor !== undefined);
   if (timed) headings.push("within>", ...(running ? ["floor>", "speed>", "slowed by"] : []));
   const whose = hasToken() ? ", among those that this token may see" : "";
-<<<<<<< HEAD
   const period = filter.from ? `from ${spanOf(filter)}` : "in the last day";
   const when = filter.state === "refused" ? `was refused ${period}` : `is ${filter.state}`;
-||||||| constructed merge base
-  const when = filter.state === "refused" ? "was refused in the last day" : `is ${filter.state}`;
-=======
-  const period = filter.from ? `from ${spanText(filter)}` : "in the last day";
-  const when = filter.state === "refused" ? `was refused ${period}` : `is ${filter.state}`;
->>>>>>> 55539368
   const empty = pages === 0 ? "" : next ? "None so far." : `No query that fits the filter ${when}${whose}.`;
   render(byId("list-note"), html("span", { class: troubled ? "warning" : "hint" }, note));
   render(

@@ -26,13 +26,7 @@ const refresh = poll(look, PERIOD_MS);
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
   follow(byId("query-id").value.replace(PASTED_EDGES, ""));
-<<<<<<< HEAD
   byId("query").scrollIntoView({ block: "center" });
-||||||| constructed merge base
-=======
-  // On a phone, an incident's problems fill the screen above the answer.
-  if (byId("query").getBoundingClientRect().top > innerHeight / 2) byId("query").scrollIntoView();
->>>>>>> 55539368
 });
 
 byId("query-id").addEventListener("input", (event) => event.target.value || follow(""));

@@ -28,13 +28,8 @@ let day = null;
 let firstSlot = 0;
 let resources = new Map();
 let limits = [];
-<<<<<<< HEAD
 /** Each tenant's place in the last order. */
 let places = new Map();
-||||||| constructed merge base
-=======
-let places = new Map();
->>>>>>> 55539368
 
 document.addEventListener("unfold", draw);
 
@@ -56,18 +51,10 @@ const isListed = (use) => use.limit !== undefined && use.limit.name !== OTHERS;
 function draw() {
   if (!day) return;
   const busiest = day.tenants.toSorted((a, b) => refusals(b) - refusals(a) || b.millicores - a.millicores);
-<<<<<<< HEAD
   // Rows must not move under the keyboard.
   const place = (use) => places.get(use.tenant) ?? places.size;
   if (byId("tenant-rows").matches(":focus-within")) busiest.sort((a, b) => place(a) - place(b));
   places = new Map(busiest.map((use, index) => [use.tenant, index]));
-||||||| constructed merge base
-=======
-  // Rows must not move under the keyboard's focus.
-  const placeOf = (use) => places.get(use.tenant) ?? places.size;
-  if (byId("tenant-rows").matches(":focus-within")) busiest.sort((a, b) => placeOf(a) - placeOf(b));
-  places = new Map(busiest.map((use, place) => [use.tenant, place]));
->>>>>>> 55539368
   const listed = firstRows("tenants", busiest.filter(isListed));
   const others = firstRows(
     "tenants",

@@ -4,13 +4,8 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.status.CellReport;
 import dev.tollgate.model.Estate;
-<<<<<<< HEAD
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
-||||||| constructed merge base
-=======
-import dev.tollgate.model.Resource;
->>>>>>> 55539368
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;

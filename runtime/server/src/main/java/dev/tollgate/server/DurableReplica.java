@@ -51,27 +51,15 @@ public final class DurableReplica implements LocalReplica {
 
     private DurableReplica(NodeConfig config, Replica replica) {
         this.replica = replica;
-<<<<<<< HEAD
+        dataDir = Path.of(requireNonNull(config.dataDir()));
         usage = new UsageIndex(
-                Path.of(requireNonNull(config.dataDir()), "usage"),
+                dataDir.resolve("usage"),
                 replica::events,
                 replica::admission,
                 this::dateCorrections,
                 UsageIndex.BLOCK_SIZE);
         replica.onHistoryReplaced(usage::forget);
         usage.start(() -> replica.obstacle() == null && replica.ledger() != null);
-||||||| constructed merge base
-        usage = new UsageIndex(
-                Path.of(requireNonNull(config.dataDir()), "usage"),
-                replica::events,
-                replica::find,
-                UsageIndex.BLOCK_SIZE);
-        usage.start(() -> replica.obstacle() == null);
-=======
-        dataDir = Path.of(requireNonNull(config.dataDir()));
-        usage = new UsageIndex(dataDir.resolve("usage"), replica::events, replica::find, UsageIndex.BLOCK_SIZE);
-        usage.start(() -> replica.obstacle() == null);
->>>>>>> 55539368
     }
 
     /** {@code configFolder} is where a founding ticket would be. */
@@ -133,15 +121,12 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
-<<<<<<< HEAD
     public List<DateCorrection> dateCorrections() {
         LedgerView view = replica.ledger();
         return view == null ? List.of() : view.dateCorrections();
     }
 
     @Override
-||||||| constructed merge base
-=======
     public ArchiveHealth archiveHealth() {
         return replica.archiveHealth();
     }
@@ -153,7 +138,8 @@ public final class DurableReplica implements LocalReplica {
             UsageIndex.Events events = (after, limit) -> earlier.events(history, after, limit);
             Path folder = dataDir.resolve("usage-" + history.generation());
             return new Restored(
-                    events, new UsageIndex(folder, events, id -> earlier.find(history, id), UsageIndex.BLOCK_SIZE));
+                    events,
+                    new UsageIndex(folder, events, id -> earlier.admission(history, id), List::of, UsageIndex.BLOCK_SIZE));
         });
     }
 
@@ -168,7 +154,6 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
->>>>>>> 55539368
     public Usage.@Nullable Page usage(UsageRange range) {
         return usage.page(range, USAGE_PATIENCE);
     }

@@ -187,8 +187,8 @@ public final class Node implements AutoCloseable {
 
     private static AgentSpare serveAsAgent(
             NodeConfig config, ClusterRouter cluster, Switchboard switchboard, SpareThread thread, SiteHealth health) {
-        AgentSpare spare = new AgentSpare(config, thread, switchboard, health::healthyMillicores, cluster::estate);
-        switchboard.serveAsAgent(health::healthyMillicores, spare::hear);
+        AgentSpare spare = new AgentSpare(config, thread, switchboard, health::count, cluster::estate);
+        switchboard.serveAsAgent(health::count, spare::hear);
         return spare;
     }
 
@@ -205,18 +205,6 @@ public final class Node implements AutoCloseable {
     private LocalReplica serveAsReplica(
             NodeConfig config, ClusterRouter cluster, Switchboard switchboard, ReplicaStarter replicas)
             throws IOException {
-<<<<<<< HEAD
-        if (health != null) {
-            switchboard.serveAsAgent(health::count);
-            return null;
-        }
-||||||| constructed merge base
-        if (health != null) {
-            switchboard.serveAsAgent(health::healthyMillicores);
-            return null;
-        }
-=======
->>>>>>> 55539368
         if (config.role() != NodeConfig.Role.REPLICA || config.cell() == null) {
             throw new InvalidInputException("role", "is not one that this command runs. Use replica or agent.");
         }

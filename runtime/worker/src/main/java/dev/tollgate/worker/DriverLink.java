@@ -30,6 +30,10 @@ final class DriverLink {
         told.stream().skip(heard).forEach(successor::send);
     }
 
+    boolean isOn(Connection<Note> caller) {
+        return connection.equals(caller);
+    }
+
     boolean isGone() {
         if (connection.closed() && goneAtMs == NEVER) {
             goneAtMs = Monotonic.millis() + (mayRejoin ? Note.Rejoin.WITHIN_MS : 0);

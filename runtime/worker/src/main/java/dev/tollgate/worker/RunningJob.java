@@ -66,6 +66,8 @@ final class RunningJob {
 
     void rejoin(Connection<Note> successor, int heard) {
         driver.rejoin(successor, heard);
+        // A slower speed may have been lost with the old connection. The driver tells the present one again.
+        speed = floor;
     }
 
     void extend(long laterMs) {
@@ -91,7 +93,7 @@ final class RunningJob {
     }
 
     void heardFrom(Connection<Note> caller) {
-        if (caller.equals(driver)) {
+        if (driver.isOn(caller)) {
             driverHeardAtMs = Monotonic.millis();
         }
     }

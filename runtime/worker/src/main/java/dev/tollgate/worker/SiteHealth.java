@@ -29,7 +29,7 @@ public final class SiteHealth implements AutoCloseable {
     /**
      * What an agent tells of its site.
      *
-     * @param millicores by this node's topology, for a leader of release 0.4.0
+     * @param millicores by this node's topology, which is also what its workers are told that they stand for
      * @param workers null if none is lost
      */
     public record Count(long millicores, @Nullable LiveWorkers workers) {

@@ -128,14 +128,8 @@ public final class Worker implements AutoCloseable {
             millicores = call.millicores();
         }
         if (note instanceof Note.RollCall || note instanceof Note.Hello) {
-<<<<<<< HEAD
-            from.send(new Note.Heartbeat(Monotonic.millis(), millicores, processId));
-||||||| constructed merge base
-            from.send(new Note.Heartbeat(Monotonic.millis(), millicores));
-=======
             workshop.heardFrom(from);
-            from.send(new Note.Heartbeat(Monotonic.millis(), millicores));
->>>>>>> 55539368
+            from.send(new Note.Heartbeat(Monotonic.millis(), millicores, processId, true));
         } else if (note instanceof Note.Start start) {
             workshop.start(
                     start.job(),

@@ -6,6 +6,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.ledger.usage.Breakdown;
+import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Cell;
@@ -68,7 +69,6 @@ final class EstateEndpoints {
     }
 
     private void events(HttpExchange exchange) {
-
         long limit = exchange.count("limit", Limits.DEFAULT_PAGE_EVENTS);
         if (limit == 0) {
             throw new InvalidInputException("limit", "is 0, which would look like the end. Give 1 or more.");
@@ -79,28 +79,14 @@ final class EstateEndpoints {
     }
 
     private void usage(HttpExchange exchange) {
-
         Instant from = time(exchange, "from", Instant.EPOCH);
-<<<<<<< HEAD
         Instant to = checkAfter(from, time(exchange, "to", Instant.MAX));
-        List<Grouping> by = Stream.of(
-||||||| constructed merge base
-        Instant to = Collections.min(List.of(time(exchange, "to", Instant.MAX), Instant.now()));
-        if (!from.isBefore(to)) {
-            throw new InvalidInputException("from", "is not before " + to + ". Start earlier.");
-        }
-        List<Grouping> by = Stream.of(
-=======
-        Instant to = Collections.min(List.of(time(exchange, "to", Instant.MAX), Instant.now()));
-        if (!from.isBefore(to)) {
-            throw new InvalidInputException("from", "is not before " + to + ". Start earlier.");
-        }
         List<Breakdown> by = Stream.of(
->>>>>>> 55539368
                         requireNonNullElse(exchange.text("by"), "tenant").split(",", -1))
                 .map(Breakdown::named)
                 .distinct()
                 .toList();
+        List<Grouping> groupings = by.stream().map(Breakdown::grouping).toList();
         String labelKey = Breakdown.labelKeyOf(by);
         if (labelKey != null) {
             Capability.LABEL_USAGE.requireFor(
@@ -112,7 +98,6 @@ final class EstateEndpoints {
         }
         String cursor = exchange.text("cursor");
         boolean paged = cursor != null || exchange.text("limit") != null;
-<<<<<<< HEAD
         Deadline deadline = exchange.deadline();
         respondFromCell(
                 exchange,
@@ -121,10 +106,8 @@ final class EstateEndpoints {
                         return CompletableFuture.completedFuture(dated);
                     }
                     Instant end = checkAfter(from, Collections.min(List.of(to, CellDate.after(synced))));
-                    return read(
-                            cell,
-                            new Envelope.EventRange(0, 0, new UsageRange(from, end, by, paged ? limit : 0, cursor)),
-                            deadline);
+                    UsageRange sums = new UsageRange(from, end, groupings, paged ? limit : 0, cursor, labelKey);
+                    return read(cell, new Envelope.EventRange(0, 0, sums), deadline);
                 }));
     }
 
@@ -133,17 +116,6 @@ final class EstateEndpoints {
             throw new InvalidInputException("from", "is not before " + to + ". Start earlier.");
         }
         return to;
-||||||| constructed merge base
-        var range = new Envelope.EventRange(0, 0, new UsageRange(from, to, by, paged ? limit : 0, cursor));
-        read(exchange, range);
-=======
-        var range = new Envelope.EventRange(
-                0,
-                0,
-                new UsageRange(
-                        from, to, by.stream().map(Breakdown::grouping).toList(), paged ? limit : 0, cursor, labelKey));
-        read(exchange, range);
->>>>>>> 55539368
     }
 
     /** A name that this node has not heard of may be a new cell's. */

@@ -20,16 +20,9 @@ final class Limits {
     /** Of each kind in {@link OpenRequests}, for a tenant that is alone. */
     static final int OPEN_OPS = 50_000;
 
-<<<<<<< HEAD
     /** Without tokens all tenants are one caller, so ordinary queries have room that wide ones cannot fill. */
     static final int TINY_BODY_BYTES = 4 << 10;
 
-||||||| constructed merge base
-=======
-    /** Bodies up to this size, an ordinary query's, have their own room. Without tokens, all tenants have one share of each. */
-    static final int TINY_BODY_BYTES = 4 << 10;
-
->>>>>>> 55539368
     /** Bodies up to this size, which holds thousands of renewals, do not compete with larger ones for memory. */
     static final int SMALL_BODY_BYTES = 256 << 10;
 

@@ -3,6 +3,7 @@ package dev.tollgate.server.routing;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Message;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.model.Recipient.Mismatch;
@@ -26,13 +27,7 @@ final class Addressing {
     private final ToLongFunction<String> generationOfCell;
     private final Map<Mismatch, Long> dropped = new ConcurrentHashMap<>();
     private final AtomicLong warnAgainAtMs = new AtomicLong(Long.MIN_VALUE);
-<<<<<<< HEAD
-||||||| constructed merge base
-    private volatile boolean addressRequired;
-=======
-    private volatile boolean addressRequired;
     private volatile boolean packs;
->>>>>>> 55539368
     private volatile @Nullable LocalReplica replica;
 
     Addressing(NodeConfig self, Sightings sightings, ToLongFunction<String> generationOfCell) {
@@ -49,19 +44,9 @@ final class Addressing {
 
     /** An upgraded cluster gets its ID as its level rises, so its nodes' files have none. */
     void learn(ClusterConfig config) {
-<<<<<<< HEAD
-||||||| constructed merge base
-        if (!addressRequired && Capability.ADDRESSED_MESSAGES.isIn(config.featureLevel())) {
-            addressRequired = true;
-        }
-=======
-        if (!addressRequired && Capability.ADDRESSED_MESSAGES.isIn(config.featureLevel())) {
-            addressRequired = true;
-        }
         if (!packs && Capability.PACKED_MESSAGES.isIn(config.featureLevel())) {
             packs = true;
         }
->>>>>>> 55539368
         if (config.clusterId() != null && sightings.clusterId() == null) {
             sightings.joinCluster(config.clusterId());
         }
@@ -69,7 +54,6 @@ final class Addressing {
 
     Packet to(NodeConfig.Peer peer, Envelope envelope) {
         String cell = peer.cell();
-<<<<<<< HEAD
         Recipient recipient = peer.role() == NodeConfig.Role.REPLICA && cell != null
                 ? Recipient.replica(cluster(), peer.name(), cell, generationOfCell.applyAsLong(cell))
                 : Recipient.atSite(cluster(), peer.name(), peer.site());
@@ -79,49 +63,13 @@ final class Addressing {
                         && tell.message() instanceof Message.Gossip gossip
                 ? local.lastCommit(gossip.cell())
                 : null;
-        return new Packet(new Packet.Header(recipient, self.name(), log), envelope);
-||||||| constructed merge base
-        return new Packet(
-                peer.role() == NodeConfig.Role.REPLICA && cell != null
-                        ? Recipient.replica(cluster(), peer.name(), cell, generationOfCell.applyAsLong(cell))
-                        : Recipient.atSite(cluster(), peer.name(), peer.site()),
-                self.name(),
-                envelope);
-=======
-        return packet(
-                peer.role() == NodeConfig.Role.REPLICA && cell != null
-                        ? Recipient.replica(cluster(), peer.name(), cell, generationOfCell.applyAsLong(cell))
-                        : Recipient.atSite(cluster(), peer.name(), peer.site()),
-                envelope);
->>>>>>> 55539368
+        return new Packet(new Packet.Header(recipient, self.name(), log), envelope, packs);
     }
 
-<<<<<<< HEAD
     /** For a packet that was accepted. */
-||||||| constructed merge base
-    /** A node of release 0.3.0 gives no name to answer to. */
-=======
-    private Packet packet(Recipient to, Envelope envelope) {
-        return new Packet(new Packet.Header(to, self.name()), envelope, packs);
-    }
-
-    /** A node of release 0.3.0 gives no name to answer to. */
->>>>>>> 55539368
     Packet answer(Packet asked, Envelope envelope) {
-<<<<<<< HEAD
-        return new Packet(
-                Recipient.caller(cluster(), requireNonNull(asked.header()).from()), self.name(), envelope);
-||||||| constructed merge base
-        Packet.Header header = asked.header();
-        return header == null
-                ? new Packet(null, envelope)
-                : new Packet(Recipient.caller(cluster(), header.from()), self.name(), envelope);
-=======
-        Packet.Header header = asked.header();
-        return header == null
-                ? new Packet(null, envelope)
-                : packet(Recipient.caller(cluster(), header.from()), envelope);
->>>>>>> 55539368
+        Recipient caller = Recipient.caller(cluster(), requireNonNull(asked.header()).from());
+        return new Packet(new Packet.Header(caller, self.name(), null), envelope, packs);
     }
 
     /** Tells the sender of a dropped packet to look elsewhere. Null if it could not read that, or has sent one itself. */

@@ -21,7 +21,7 @@ public sealed interface Envelope {
     record Tell(Message message) implements Envelope {}
 
     /**
-     * Release 0.3.0 cannot read it. Only a query with a floor, or a leader's report of its reservations, leads to one, and
+     * Release 0.5.0 cannot read it. Only a query with a floor, or a leader's report of its reservations, leads to one, and
      * neither exists without {@link dev.tollgate.model.Capability#DEADLINES}.
      */
     @JsonTypeName("Spare")

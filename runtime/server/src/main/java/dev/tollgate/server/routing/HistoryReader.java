@@ -1,6 +1,7 @@
 package dev.tollgate.server.routing;
 
 import dev.tollgate.ledger.usage.Usage;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.server.usage.UsageRange;
 import java.util.List;
@@ -10,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 public interface HistoryReader {
     /** Large events end the page early, so only an empty one marks the end. */
     List<Event> events(long after, int limit);
+
+    /** Of this history's events. They only grow in number. */
+    default List<DateCorrection> dateCorrections() {
+        return List.of();
+    }
 
     /** The sums over that time, or null if they take longer than one request should. */
     default Usage.@Nullable Page usage(UsageRange range) {

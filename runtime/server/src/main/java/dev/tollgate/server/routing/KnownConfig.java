@@ -107,30 +107,13 @@ final class KnownConfig {
     private synchronized void adopt(int from, ClusterConfig config, Estate before) {
         ClusterConfig known = estate.charter();
         boolean replaces = estate == before && hasLastWord(from) && !config.equals(known);
-<<<<<<< HEAD
         boolean wasForgotten = from >= estate.cellCount();
         if ((replaces || ((wasForgotten || config.version() > known.version()) && !fenced(from)))
                 && !disownsAnsweringCell(config)) {
-            switchboard.use(config);
-            estate = new Estate(config);
-            if (!config.topology().tenants().equals(known.topology().tenants())) {
-                switchboard.tenantsChanged();
-            }
-||||||| constructed merge base
-        if (replaces || (config.version() > known.version() && !fenced(from))) {
-            switchboard.use(config);
-            estate = new Estate(config);
-            if (!config.topology().tenants().equals(known.topology().tenants())) {
-                switchboard.tenantsChanged();
-            }
-=======
-        if (replaces || (config.version() > known.version() && !fenced(from))) {
             use(config);
->>>>>>> 55539368
         }
     }
 
-<<<<<<< HEAD
     /** Such a configuration is from a log that has gone back, unless that cell turns out to have stopped since. */
     private boolean disownsAnsweringCell(ClusterConfig config) {
         List<Integer> lacking = answering.stream()
@@ -140,8 +123,6 @@ final class KnownConfig {
         return !lacking.isEmpty();
     }
 
-||||||| constructed merge base
-=======
     private void use(ClusterConfig config) {
         ClusterConfig known = estate.charter();
         switchboard.use(config);
@@ -158,7 +139,6 @@ final class KnownConfig {
                 .forEach(cell -> fencedCells.add(latest.cells().get(cell).name()));
     }
 
->>>>>>> 55539368
     private boolean hasLastWord(int cell) {
         return cell == amendingCell()
                 && !fenced(cell)

@@ -6,13 +6,6 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.ClusterConfig;
-<<<<<<< HEAD
-import dev.tollgate.model.DateCorrection;
-import dev.tollgate.model.Event;
-||||||| constructed merge base
-import dev.tollgate.model.Event;
-=======
->>>>>>> 55539368
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.archive.ArchiveHealth;
@@ -67,18 +60,6 @@ public interface LocalReplica extends HistoryReader, AutoCloseable {
         return List.of();
     }
 
-<<<<<<< HEAD
-    /** They only grow in number. */
-    default List<DateCorrection> dateCorrections() {
-        return List.of();
-    }
-
-    /** The sums of its history over that time, or null if they take longer than one request should. */
-    default Usage.@Nullable Page usage(UsageRange range) {
-||||||| constructed merge base
-    /** The sums of its history over that time, or null if they take longer than one request should. */
-    default Usage.@Nullable Page usage(UsageRange range) {
-=======
     /** The history of an earlier generation of its cell. */
     default HistoryReader restored(ArchivedCell history) {
         throw new IllegalStateException("This replica has no archive.");
@@ -90,7 +71,6 @@ public interface LocalReplica extends HistoryReader, AutoCloseable {
     }
 
     default @Nullable ArchiveHealth archiveHealth() {
->>>>>>> 55539368
         return null;
     }
 

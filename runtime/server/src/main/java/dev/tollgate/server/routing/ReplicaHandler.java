@@ -41,7 +41,6 @@ final class ReplicaHandler {
     private volatile boolean hasServed;
 
     ReplicaHandler(String name, int cell, LocalReplica replica) {
-
         this.name = name;
         this.cell = cell;
         this.replica = replica;
@@ -164,24 +163,16 @@ final class ReplicaHandler {
         }
     }
 
-<<<<<<< HEAD
-    private byte[] page(Envelope.EventRange range, Instant now) {
-        List<DateCorrection> corrections = replica.dateCorrections();
-        Buffer page = Buffer.buffer("{\"now\":\"" + now + "\","
-                + (corrections.isEmpty() ? "" : "\"date_corrections\":" + Json.text(corrections) + ",")
-                + "\"events\":[");
-||||||| constructed merge base
-    private byte[] page(Envelope.EventRange range) {
-        Buffer page = Buffer.buffer("{\"events\":[");
-=======
     private HistoryReader historyOf(Envelope.EventRange range) {
         return range.restored() == null ? replica : replica.restored(range.restored());
     }
 
-    private byte[] page(Envelope.EventRange range) {
+    private byte[] page(Envelope.EventRange range, Instant now) {
         HistoryReader history = historyOf(range);
-        Buffer page = Buffer.buffer("{\"events\":[");
->>>>>>> 55539368
+        List<DateCorrection> corrections = history.dateCorrections();
+        Buffer page = Buffer.buffer("{\"now\":\"" + now + "\","
+                + (corrections.isEmpty() ? "" : "\"date_corrections\":" + Json.text(corrections) + ",")
+                + "\"events\":[");
         int count = 0;
         for (List<Event> events = history.events(range.after(), range.limit());
                 !events.isEmpty();

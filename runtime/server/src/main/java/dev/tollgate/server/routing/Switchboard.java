@@ -28,15 +28,9 @@ import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Objects;
-<<<<<<< HEAD
 import java.util.Optional;
-||||||| constructed merge base
-import java.util.OptionalLong;
-=======
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
->>>>>>> 55539368
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -177,36 +171,22 @@ public final class Switchboard implements Agent.Network {
     }
 
     /** Makes this process answer the probes for its site, each once its healthy millicores have been counted. */
-<<<<<<< HEAD
-    public void serveAsAgent(Supplier<Optional<SiteHealth.Count>> health) {
+    public void serveAsAgent(Supplier<Optional<SiteHealth.Count>> health, Consumer<CellReservations> reservations) {
         HeldProbes probes = new HeldProbes(loops.vertx(), health);
-||||||| constructed merge base
-    public void serveAsAgent(Supplier<OptionalLong> healthyMillicores) {
-        HeldProbes probes = new HeldProbes(loops.vertx(), healthyMillicores);
-=======
-    public void serveAsAgent(Supplier<OptionalLong> healthyMillicores, Consumer<CellReservations> reservations) {
-        HeldProbes probes = new HeldProbes(loops.vertx(), healthyMillicores);
->>>>>>> 55539368
         long run = new SecureRandom().nextLong();
         Agent siteAgent = new Agent(
                 config.site(), this, () -> new ClockReading(run, Monotonic.micros(), System.currentTimeMillis()));
-<<<<<<< HEAD
-        agent = message -> probes.answer(count -> siteAgent.receive(message, count.millicores(), count.workers()));
-||||||| constructed merge base
-        agent = message -> probes.answer(healthy -> siteAgent.receive(message, healthy));
-=======
         agent = message -> {
             if (message instanceof Message.Probe probe && probe.reservations() != null) {
                 reservations.accept(probe.reservations());
             }
-            probes.answer(healthy -> siteAgent.receive(message, healthy));
+            probes.answer(count -> siteAgent.receive(message, count.millicores(), count.workers()));
         };
     }
 
     /** Sets who gets the messages about spare, each with the way back to its sender. */
     public void whenSpare(BiConsumer<SpareMessage, Consumer<SpareMessage>> receiver) {
         spare = receiver;
->>>>>>> 55539368
     }
 
     public void serveAsReplica(int cell, LocalReplica replica) {

@@ -44,7 +44,8 @@ final class Throttle {
     /** For a query that has had 429. If it returns true, call {@link #leaveAsRetry} with the answer. */
     synchronized boolean enterAsRetry(String tenant, long nowMs) {
         moveTo(nowMs);
-        if ((!retries.hasRoom(nowMs) && shares.isHeavy(tenant)) || !enter(tenant, nowMs)) {
+        // The window is often far below a modest amount, so only a tenant with under half the mean may pass it.
+        if ((!retries.hasRoom(nowMs) && shares.isHeavy(tenant, 0)) || !enter(tenant, nowMs)) {
             return false;
         }
         retries.enter();
@@ -71,13 +72,7 @@ final class Throttle {
         }
         boolean full = (behind && nowMs - behindSinceMs > (queueing ? PATIENCE_WITH_A_QUEUE_MS : PATIENCE_MS))
                 || (open >= ALWAYS_OPEN && nowMs - refusedAtMs < AFTER_REFUSAL_MS);
-<<<<<<< HEAD
         if ((full && shares.isHeavy(tenant, ALWAYS_OPEN)) || !shares.tryTake(tenant, 1)) {
-||||||| constructed merge base
-        if ((full && shares.isHeavy(tenant)) || !shares.tryTake(tenant, 1)) {
-=======
-        if ((full && shares.isHeavy(tenant) && !shares.hasFewQueries(tenant)) || !shares.tryTake(tenant, 1)) {
->>>>>>> 55539368
             return false;
         }
         open++;

@@ -8,7 +8,9 @@ import dev.tollgate.spare.sites.SpareMessage;
 import dev.tollgate.transport.NodeConfig;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import dev.tollgate.worker.SiteHealth;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -29,14 +31,15 @@ public final class AgentSpare {
             NodeConfig config,
             SpareThread thread,
             Switchboard switchboard,
-            Supplier<OptionalLong> healthyMillicores,
+            Supplier<Optional<SiteHealth.Count>> health,
             Supplier<Estate> estate) {
         this.thread = thread;
         site = new SiteSpare(config.name(), config.site(), MOST_SHARES);
         follow(config);
         thread.everyTick(now -> {
             site.useTenants(estate.get().tenants());
-            SpareMessage.Heartbeat beat = site.tick(healthyMillicores.get(), now);
+            OptionalLong healthyMillicores = health.get().stream().mapToLong(SiteHealth.Count::millicores).findAny();
+            SpareMessage.Heartbeat beat = site.tick(healthyMillicores, now);
             if (beat != null) {
                 switchboard.sendToOtherAgents(config.site(), beat);
             }

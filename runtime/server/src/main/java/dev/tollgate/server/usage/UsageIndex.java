@@ -59,6 +59,10 @@ public final class UsageIndex implements AutoCloseable {
 
     /** Those by which the open table was made. */
     private List<DateCorrection> corrections = List.of();
+
+    /** Of the history's first event, which may have to be fetched from the archive. Null until a block needs it. */
+    private @Nullable Integer firstEventHash;
+
     /** Kept until its last page is read, so that each page need not sum its edges again. */
     private @Nullable Report unfinished;
 
@@ -185,6 +189,7 @@ public final class UsageIndex implements AutoCloseable {
             closeTable();
         }
         if (outdated.getAndSet(false)) {
+            firstEventHash = null;
             return startAgain("the history was replaced");
         }
         if (table != null) {
@@ -232,9 +237,12 @@ public final class UsageIndex implements AutoCloseable {
                 .filter(one -> one.afterSeq() < seq)
                 .mapToLong(DateCorrection::byMs)
                 .sum();
+        if (firstEventHash == null) {
+            firstEventHash = Arrays.hashCode(Binary.encode(event(1)));
+        }
         return Objects.hash(
                 RULES_VERSION,
-                Arrays.hashCode(Binary.encode(event(1))),
+                firstEventHash,
                 Arrays.hashCode(Binary.encode(event(seq))),
                 correctedMs);
     }

@@ -10,13 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class RequestBodyTest {
     private final Room.Kinds rooms =
-<<<<<<< HEAD
             new Room.Kinds(new Room(8000), new Room(8000), new Room(8000), new Room(1), new Room(1), new Room(1));
-||||||| constructed merge base
-            new Room.Kinds(new Room(8000), new Room(8000), new Room(1), new Room(1), new Room(1));
-=======
-            new Room.Kinds(new Room(8000), new Room(80_000), new Room(8000), new Room(1), new Room(1), new Room(1));
->>>>>>> 55539368
 
     @Test
     void oneTenantsStalledBodiesLeaveRoomForAnothers() {
@@ -33,7 +27,6 @@ class RequestBodyTest {
         assertThat(arrived("hog", 7000).take()).hasSize(7000);
     }
 
-<<<<<<< HEAD
     @Test
     void wideQueriesLeaveRoomForAnOrdinaryOneOfTheSameCaller() {
         arrived("no token", 7900);
@@ -42,19 +35,6 @@ class RequestBodyTest {
         assertThat(arrived("no token", 200).take()).hasSize(200);
     }
 
-||||||| constructed merge base
-=======
-    @Test
-    void wideQueriesLeaveRoomForAnOrdinaryOneOfTheSameCaller() {
-        for (int wide = 0; wide < 10; wide++) {
-            arrived("no token", 8000);
-        }
-
-        assertThatThrownBy(() -> arrived("no token", 8000)).isInstanceOf(HttpRefusal.class);
-        assertThat(arrived("no token", 200).take()).hasSize(200);
-    }
-
->>>>>>> 55539368
     private RequestBody arrived(String caller, int bytes) {
         RequestBody body = new RequestBody(Limits.QUERY_BYTES, rooms, caller);
         body.add(Buffer.buffer(new byte[bytes]));
