@@ -92,10 +92,6 @@ function explain(record, asked) {
 }
 
 function explainWait(row) {
-  if (row?.unattended) {
-    const why = "its client has stopped asking, and it is not admitted until that asks again";
-    return html("p", {}, html("b", {}, "Waiting"), ` since ${clock(row.time)}: ${why}.`);
-  }
   if (!row?.reason) return html("p", {}, html("b", {}, "Not decided yet."));
   const { tenant, time, cores, reason, blocked_by: blockers } = row;
   const inTheWay = blockers.length > 0 ? ` In the way: ${blockers.join(", ")}.` : "";

@@ -139,7 +139,8 @@ public final class DurableReplica implements LocalReplica {
             Path folder = dataDir.resolve("usage-" + history.generation());
             return new Restored(
                     events,
-                    new UsageIndex(folder, events, id -> earlier.admission(history, id), List::of, UsageIndex.BLOCK_SIZE));
+                    new UsageIndex(
+                            folder, events, id -> earlier.admission(history, id), List::of, UsageIndex.BLOCK_SIZE));
         });
     }
 

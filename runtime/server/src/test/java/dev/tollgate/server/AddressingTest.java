@@ -2,17 +2,21 @@ package dev.tollgate.server;
 
 import static dev.tollgate.server.Calls.query;
 import static dev.tollgate.server.Nodes.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.routing.Envelope;
 import dev.tollgate.server.routing.Packet;
+import dev.tollgate.testing.RandomRecords;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.Mesh;
@@ -25,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node does with each kind of address. The test writes the packets, and the replica is scripted. */
 @Timeout(60)
@@ -136,6 +142,57 @@ class AddressingTest {
         nodes.start(leader, "eu");
 
         await(() -> agent.put("/v1/queries/after@fra", query("")).status() == 200);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.LAST_RELEASE, FeatureLevel.LATEST})
+    void gossipNamesItsSendersLogAndIsPackedOnlyOnceEveryNodeCanReadThat(int level) throws Exception {
+        leader.generation = GENERATION;
+        leader.committed = new Position(3, 50);
+        nodes = new Nodes(folder, PROD.foundedAt(level))
+                .replica("eu", "fra", "eu")
+                .replica("us", "iad", "us");
+        mesh.listen(Address.parse(nodes.peer("us").mesh()));
+        nodes.start(leader, "eu");
+        Message.Gossip gossip = new RandomRecords(1).next(Message.Gossip.class, 0, 2L, 3L, 4L, null);
+
+        Packet sent;
+        do {
+            leader.network.sendToCell(1, gossip);
+            sent = answers.take();
+        } while (!(sent.envelope() instanceof Envelope.Tell));
+
+        assertThat(sent.header().log()).isEqualTo(new Envelope.Commit(0, 3, 50, 0, GENERATION));
+        assertThat(sent.packed()).isEqualTo(level == FeatureLevel.LATEST);
+    }
+
+    @Test
+    void anAnswerIsPackedOnlyOnceEveryNodeCanReadThat() throws Exception {
+        start(PROD.foundedAt(FeatureLevel.LAST_RELEASE));
+        Envelope renewal = new Envelope.Ask(0, 1, new Request.Renew("q@fra"), null, null, FeatureLevel.LAST_RELEASE);
+
+        send(EU, renewal);
+        assertThat(answers.take().packed()).isFalse();
+
+        leader.config = PROD;
+        send(EU, renewal);
+        assertThat(answers.take().packed()).isTrue();
+    }
+
+    @Test
+    void anHeirsCorrectionsOfDatesDoNotComeWithALostCellsEvents() throws Exception {
+        start(PROD);
+        leader.corrections = List.of(new DateCorrection(2, 6, -7));
+        leader.answers = request -> new Answer.Synced(1, PROD, List.of());
+
+        assertThat(pageOf(null)).contains("date_corrections");
+        assertThat(pageOf(ArchivedCell.of("lost", 1, 0, 9))).doesNotContain("date_corrections");
+    }
+
+    private String pageOf(ArchivedCell restored) throws InterruptedException {
+        Envelope.EventRange range = new Envelope.EventRange(0, 10, null, restored);
+        send(EU, new Envelope.Ask(0, 1, new Request.Sync(), range, null, FeatureLevel.LATEST));
+        return new String(((Envelope.Reply) answers.take().envelope()).page(), UTF_8);
     }
 
     private void start(ClusterConfig founding) throws IOException {

@@ -3,6 +3,7 @@ package dev.tollgate.server;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Decision;
@@ -12,6 +13,7 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.routing.Envelope;
+import dev.tollgate.server.routing.HistoryReader;
 import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.transport.NodeConfig;
@@ -108,6 +110,11 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
     @Override
     public List<DateCorrection> dateCorrections() {
         return corrections;
+    }
+
+    @Override
+    public HistoryReader restored(ArchivedCell lost) {
+        return (after, limit) -> List.of();
     }
 
     @Override

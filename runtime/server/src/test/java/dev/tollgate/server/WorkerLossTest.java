@@ -32,7 +32,11 @@ class WorkerLossTest {
             SiteHealth health = new SiteHealth(agent, null, () -> null);
             try (EventLoops worker = new EventLoops()) {
                 String address = Ports.freeAddress();
-                new Mesh<Note>(worker, null, Note.class, (call, from) -> from.send(new Note.Heartbeat(0, 0, null)))
+                new Mesh<Note>(
+                                worker,
+                                null,
+                                Note.class,
+                                (call, from) -> from.send(new Note.Heartbeat(0, 0, null, true)))
                         .listen(Address.parse(address));
                 NodeConfig.Peer peer = new NodeConfig.Peer("w", Role.WORKER, "a", "c", address, null, null);
                 NodeConfig.Listen unused = new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:1", null);

@@ -21,7 +21,11 @@ public sealed interface Note {
      * @param processId differs after a restart. It is null if the worker takes no {@link Rejoin}: without TLS, or in 0.4.0.
      * @param keepsPace null from release 0.5.0, which runs every job at full speed, and hangs up on a {@link Pace}
      */
-    record Heartbeat(long clockMs, long millicores, @Nullable Long processId, @Nullable Boolean keepsPace) implements Note {}
+    record Heartbeat(
+            long clockMs,
+            long millicores,
+            @Nullable Long processId,
+            @Nullable Boolean keepsPace) implements Note {}
 
     /** From whoever runs queries, the driver: asks for a heartbeat. */
     record Hello() implements Note {}

@@ -68,7 +68,8 @@ final class Addressing {
 
     /** For a packet that was accepted. */
     Packet answer(Packet asked, Envelope envelope) {
-        Recipient caller = Recipient.caller(cluster(), requireNonNull(asked.header()).from());
+        Recipient caller =
+                Recipient.caller(cluster(), requireNonNull(asked.header()).from());
         return new Packet(new Packet.Header(caller, self.name(), null), envelope, packs);
     }
 

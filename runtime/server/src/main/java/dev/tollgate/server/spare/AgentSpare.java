@@ -6,11 +6,11 @@ import dev.tollgate.spare.sites.CellReservations;
 import dev.tollgate.spare.sites.SiteSpare;
 import dev.tollgate.spare.sites.SpareMessage;
 import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.worker.SiteHealth;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import dev.tollgate.worker.SiteHealth;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,7 +38,9 @@ public final class AgentSpare {
         follow(config);
         thread.everyTick(now -> {
             site.useTenants(estate.get().tenants());
-            OptionalLong healthyMillicores = health.get().stream().mapToLong(SiteHealth.Count::millicores).findAny();
+            OptionalLong healthyMillicores = health.get().stream()
+                    .mapToLong(SiteHealth.Count::millicores)
+                    .findAny();
             SpareMessage.Heartbeat beat = site.tick(healthyMillicores, now);
             if (beat != null) {
                 switchboard.sendToOtherAgents(config.site(), beat);

@@ -189,7 +189,6 @@ public final class UsageIndex implements AutoCloseable {
             closeTable();
         }
         if (outdated.getAndSet(false)) {
-            firstEventHash = null;
             return startAgain("the history was replaced");
         }
         if (table != null) {
@@ -214,6 +213,7 @@ public final class UsageIndex implements AutoCloseable {
 
     private AccountTable startAgain(String why) {
         LOG.debug("Summing up usage from the start: {}", why);
+        firstEventHash = null;
         closeTable();
         table = new AccountTable(folder, true);
         return table;
@@ -240,11 +240,7 @@ public final class UsageIndex implements AutoCloseable {
         if (firstEventHash == null) {
             firstEventHash = Arrays.hashCode(Binary.encode(event(1)));
         }
-        return Objects.hash(
-                RULES_VERSION,
-                firstEventHash,
-                Arrays.hashCode(Binary.encode(event(seq))),
-                correctedMs);
+        return Objects.hash(RULES_VERSION, firstEventHash, Arrays.hashCode(Binary.encode(event(seq))), correctedMs);
     }
 
     /** Events have whole milliseconds. */

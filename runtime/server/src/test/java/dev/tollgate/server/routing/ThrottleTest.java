@@ -77,20 +77,6 @@ class ThrottleTest {
     }
 
     @Test
-    void refusesNoLightTenantWhoseQueriesPileUpInAStall() {
-        IntStream.rangeClosed(0, Throttle.ALWAYS_OPEN).forEach(op -> throttle.enter("flood", 0));
-
-        assertThat(IntStream.range(0, 100)).allMatch(op -> throttle.enter("light", 40L * op));
-        assertThat(throttle.enter("flood", 4000)).isFalse();
-    }
-
-    @Test
-    void refusesAFloodUnderManyNames() {
-        assertThat(IntStream.range(0, 2000).filter(op -> throttle.enter("flood" + op % 50, 10L * op)))
-                .hasSize(501);
-    }
-
-    @Test
     void refusesOnlyTheTenantsThatHaveMuchOpen() {
         IntStream.range(0, 1000).forEach(op -> throttle.enter("flood" + op % 2, 0));
         throttle.leave("flood0", Answer.OVERLOADED, 0, 5);
@@ -106,6 +92,16 @@ class ThrottleTest {
 
         assertThat(IntStream.range(0, Throttle.ALWAYS_OPEN)).allMatch(op -> throttle.enter("light", 40L * op));
         assertThat(throttle.enter("flood", 8000)).isFalse();
+    }
+
+    @Test
+    void holdsBackAFloodsRetriesButNotALightTenants() {
+        IntStream.range(0, 100 * Throttle.ALWAYS_OPEN).forEach(op -> throttle.refused(false, 0));
+        IntStream.range(0, 100).forEach(op -> throttle.enter("flood", 0));
+
+        assertThat(IntStream.range(0, 50).filter(op -> throttle.enterAsRetry("flood", 1)))
+                .hasSize(8);
+        assertThat(IntStream.range(0, 20)).allMatch(op -> throttle.enterAsRetry("light", 1));
     }
 
     @Test

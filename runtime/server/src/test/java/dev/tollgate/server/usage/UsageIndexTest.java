@@ -50,6 +50,7 @@ class UsageIndexTest {
 
     private List<Event> history = history(1);
     private int eventsRead;
+    private int readsOfTheFirstEvent;
 
     @Test
     void anyRangeHasTheSumsOfTheWholeHistoryAndReadsOnlyItsEdges() {
@@ -158,6 +159,18 @@ class UsageIndexTest {
     }
 
     @Test
+    void aNewBlockDoesNotFetchTheFirstEventAgainSinceItMayBeArchived() {
+        try (UsageIndex index = index()) {
+            index.page(range(0, 1000, 0, null), AMPLE);
+            readsOfTheFirstEvent = 0;
+
+            check(index, 1000, 5000, 0);
+
+            assertThat(readsOfTheFirstEvent).isZero();
+        }
+    }
+
+    @Test
     void theDateOfALoanChangesNoReport() {
         int place = history.indexOf(history.stream()
                 .filter(Event.Reject.class::isInstance)
@@ -262,6 +275,7 @@ class UsageIndexTest {
                             .limit(Math.min(limit, 7))
                             .toList();
                     eventsRead += page.size();
+                    readsOfTheFirstEvent += after == 0 ? 1 : 0;
                     return page;
                 },
                 admissions::get,

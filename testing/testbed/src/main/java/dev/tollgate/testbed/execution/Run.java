@@ -69,6 +69,11 @@ final class Run {
             fail(String.valueOf(noWorker.getMessage()));
             return;
         }
+        // Workers have no feature level. An old one would run at full speed on cores that are not reserved.
+        if (placement.floor() < 1 && !assignment.hands().stream().allMatch(WorkerConnection::keepsPace)) {
+            fail("a worker of release 0.5.0 cannot slow a query down; upgrade the workers");
+            return;
+        }
         deadlineMs = leaseEndMs();
         assignment.forEachJob(
                 key,

@@ -18,6 +18,7 @@ final class WorkerConnection {
     private final List<Note.Stop> unsentStops = new ArrayList<>();
     Connection<Note> connection;
     private @Nullable Long processId;
+    private boolean keepsPace;
     private long lostAtMs = NEVER;
     long bookedMillicores;
     private long millicores;
@@ -35,6 +36,11 @@ final class WorkerConnection {
         clockAheadMs = heartbeat.clockMs() - heardAtMs;
         millicores = heartbeat.millicores();
         processId = heartbeat.processId();
+        keepsPace = Boolean.TRUE.equals(heartbeat.keepsPace());
+    }
+
+    boolean keepsPace() {
+        return keepsPace;
     }
 
     boolean mayRejoin() {

@@ -10,10 +10,14 @@ import dev.tollgate.model.TraceLine;
 import dev.tollgate.ports.Ports;
 import dev.tollgate.testbed.cluster.Poll;
 import dev.tollgate.testbed.load.ExecutionReport;
+import dev.tollgate.transport.Address;
+import dev.tollgate.transport.EventLoops;
+import dev.tollgate.transport.Mesh;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.NodeConfig.Listen;
 import dev.tollgate.transport.NodeConfig.Peer;
 import dev.tollgate.transport.NodeConfig.Role;
+import dev.tollgate.worker.Note;
 import dev.tollgate.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -22,7 +26,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
@@ -124,6 +130,38 @@ class DriverTest {
         assertThat(driver.figures().onTime())
                 .as("slow, but within its deadline")
                 .isEqualTo(1);
+    }
+
+    @Test
+    void aQueryWithAFloorIsNotGivenToWorkersOfTheLastRelease() throws Exception {
+        Placement onSpare = new Placement(
+                Chain.PLACEMENT.parts(),
+                new Placement.Reserved(Map.of(), Map.of()),
+                0,
+                0,
+                new Placement.Deadline(1000, 1, 0.3));
+        Queue<Note> notes = new ConcurrentLinkedQueue<>();
+        try (EventLoops loops = new EventLoops()) {
+            List<ClusterFile.Node> old = new ArrayList<>();
+            for (String site : SITES) {
+                int port = Ports.free();
+                new Mesh<Note>(loops, null, Note.class, (note, from) -> {
+                            notes.add(note);
+                            from.send(new Note.Heartbeat(0, 10_000, null, null));
+                        })
+                        .listen(Address.parse("127.0.0.1:" + port));
+                old.add(new ClusterFile.Node(site, "worker", site, "", 0, "http://127.0.0.1:" + (port - 1), ""));
+            }
+            try (Driver mixed = new Driver(new Floor(old, 1000, null, null), 0)) {
+                Grant grant = new Grant(onSpare, 0, () -> Duration.ofMinutes(1), () -> null, speed -> speed.accept(1));
+
+                assertThat(mixed.run(Chain.query(4, 0.3, 0.3), grant))
+                        .failsWithin(Duration.ofSeconds(30))
+                        .withThrowableThat()
+                        .withMessageContaining("upgrade the workers");
+            }
+        }
+        assertThat(notes).noneMatch(note -> note instanceof Note.Start || note instanceof Note.Pace);
     }
 
     @ParameterizedTest

@@ -28,7 +28,7 @@ class WorkerPoolTest {
                                 loops,
                                 null,
                                 Note.class,
-                                (call, from) -> from.send(new Note.Heartbeat(0, millicores, 1L)))
+                                (call, from) -> from.send(new Note.Heartbeat(0, millicores, 1L, true)))
                         .listen(Address.parse("127.0.0.1:" + port));
                 workers.add(new ClusterFile.Node(
                         "has" + millicores, "worker", "a", "c", 1, "http://127.0.0.1:" + (port - 1), ""));
