@@ -20,7 +20,7 @@ class PredecessorsTest {
         for (int step = 0; step < 1000 || !plain.isEmpty(); step++) {
             if (step < 1000 && (plain.isEmpty() || random.nextInt(4) > 0)) {
                 Claims claims = Claims.of(random.nextInt(20), 1 + random.nextInt(1000));
-                plain.add(new HeldLease("q" + step, claims, 0, 0, 0, true, null, null, null, null));
+                plain.add(new HeldLease("q" + step, claims, 0, 0, 0, true, null, null, null, null, null));
                 line.add(plain.get(plain.size() - 1));
             } else {
                 line.remove(plain.remove(random.nextInt(plain.size())));

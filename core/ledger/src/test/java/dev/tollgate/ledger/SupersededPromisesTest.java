@@ -66,19 +66,15 @@ class SupersededPromisesTest {
         the first holder cannot speak for the second  | a | 30 resume:q:c resume:q:b cancel:q:a        | q | 100.25
         both earlier holders have stopped             | a | resume:q:c cancel:q:a resume:q:b cancel:q:c | q | 0
         a replaced query may still be running         | a | 30 less:r:a resume:r:b cancel:r:a          | r | 70.25
-<<<<<<< HEAD
         a replaced query is given up after the resume | a | less:r:a resume:r:b complete:q:a cancel:r:a | r | 0
         a replaced query is given up last             | a | less:r:a resume:r:b cancel:r:a complete:q:a | r | 0
         giving it up leaves the replacement's promise | a | 30 less:r:a resume:r:b complete:q:a        | r | 100.25
         a late copy of a superseded resume is void    | a | resume:q:c cancel:q:a resume:q:b cancel:q:c resume:q:c | q | 0
         a late resume is void after further holders   | a | resume:q:c resume:q:d resume:q:b 30 resume:q:c | q | 70.25
-||||||| constructed merge base
-=======
         the replaced query is given up last           | a | less:r:a resume:r:b cancel:r:a cancel:q:a  | r | 0
         giving it up does not end the replacement     | a | 30 less:r:a resume:r:b cancel:q:a          | r | 100.25
         a third party cannot give it up               | a | 30 less:r:a resume:r:b cancel:r:a cancel:q:c | r | 70.25
         another replaced query may still be running   | a | 30 less:r:a 30 less:s:a resume:s:b cancel:s:a cancel:r:a | s | 40.25
->>>>>>> 55539368
         a replaced query has been given up            | a | less:r:a cancel:q:a resume:r:b cancel:r:a  | r | 0
         """)
     void aResumeWaitsUntilEachEarlierHolderSaysSoOrItsTimeRunsOut(
@@ -89,7 +85,6 @@ class SupersededPromisesTest {
     }
 
     @Test
-<<<<<<< HEAD
     void figuresThatFollowTheClientsOwnCompletionOfAReplacedQueryAreKept() {
         TwoCells cells = after(FeatureLevel.LATEST, "a", "less:r:a complete:q:a");
         cells.ledger = new Ledger(cells.ledger.snapshot(), cells.history);
@@ -127,18 +122,6 @@ class SupersededPromisesTest {
     void levelThreeKeepsTheLastReleasesRules(String name, String submitter, String steps, double cores) {
         assertThat(after(FeatureLevel.THREE, submitter, steps).reservedCores(TwoCells.FRA))
                 .isEqualTo(cores);
-||||||| constructed merge base
-    @KnownBug("NEW512")
-    void aResumeStopsWaitingOnceTheEarlierHolderHasEndedBothOfItsQueries() {
-        TwoCells cells = after(FeatureLevel.THREE, "a", "less:r:a resume:r:b complete:q:a cancel:r:a");
-        Outcome.Found found = (Outcome.Found) cells.apply(new Entry.Read("r"));
-        assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed("b", 0));
-=======
-    void aResumeStopsWaitingOnceTheEarlierHolderHasEndedBothOfItsQueries() {
-        TwoCells cells = after(FeatureLevel.THREE, "a", "less:r:a resume:r:b complete:q:a cancel:r:a");
-        Outcome.Found found = (Outcome.Found) cells.apply(new Entry.Read("r"));
-        assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed("b", 0));
->>>>>>> 55539368
     }
 
     @Test
@@ -149,7 +132,7 @@ class SupersededPromisesTest {
         assertThat(stored.leases())
                 .singleElement()
                 .matches(held -> held.resumption().previous() == null
-                        && held.resumption().ownAloneAtMs() == null);
+                        && held.resumption().holdersUntilMs() == null);
     }
 
     private static TwoCells after(int featureLevel, String submitter, String steps) {

@@ -24,6 +24,7 @@ class TotalsTest {
             }
             copies.add(totals.copy());
             expected.add(plain.clone());
+            assertThat(totals.digest()).isEqualTo(Digests.ofAmounts(plain));
         }
         for (int batch = 0; batch < copies.size(); batch++) {
             long[] then = expected.get(batch);

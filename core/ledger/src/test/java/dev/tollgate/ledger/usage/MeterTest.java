@@ -19,6 +19,7 @@ import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -92,19 +93,19 @@ class MeterTest {
 
     @Test
     void aLabelThatIsNewForEachQueryStopsOpeningAccountsAndLosesNoUsage() {
-        MemoryHistory decisions = new MemoryHistory();
-        Meter first = new Meter(Meter.Mark.START, (Event.Amend) HISTORY.get(0), key -> new Account(), decisions);
+        Map<String, Event.Admit> admitted = new HashMap<>();
+        Meter first = new Meter(Meter.Mark.START, (Event.Amend) HISTORY.get(0), key -> new Account(), admitted::get);
         int queries = Accounts.MOST_VALUES + 500;
         for (int i = 0; i < queries; i++) {
             Event admit = admit("q" + i, "red", 1, 1);
-            decisions.append(admit);
+            admitted.put("q" + i, (Event.Admit) admit);
             first.add(admit);
         }
         Meter second = new Meter(
                 first.mark(),
                 (Event.Amend) HISTORY.get(0),
                 key -> first.accounts().getOrDefault(key, new Account()),
-                decisions);
+                admitted::get);
         second.add(admit("other", "blue", 2, 1));
         for (int i = 0; i < queries; i++) {
             second.add(new Event.Release(0, hour(2), "q" + i, Lease.State.COMPLETED, null));
@@ -145,9 +146,9 @@ class MeterTest {
         Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> (Event.Admit) HISTORY.get(1));
         history.events().forEach(meter::add);
 
-        Account.Key red = new Account.Key(Grouping.TENANT, "red", null);
+        Account.Key red = Account.Key.of(Grouping.TENANT, "red", null);
         assertThat(meter.accounts().get(red).since(new Account(), red, 0, hour(3).toEpochMilli()))
-                .isEqualTo(new UsageRow("tenant", "red", null, 1, 0, 4, 16, 6, 2.0, 900.0, Map.of(), 7.5));
+                .isEqualTo(new UsageRow("tenant", "red", null, 1, 0, 4, 16, 6, 2.0, 900.0, Map.of(), 7.5, null, null));
     }
 
     @Test
@@ -211,9 +212,9 @@ class MeterTest {
         meter.add(new Event.Admit(
                 3, hour(1), "large", large, new Decision.Admission("large", placement, 0, 1), 1.0, null, null));
 
-        assertThat(meter.accounts().get(new Account.Key(Grouping.LINK, null, "a>b")).gb)
+        assertThat(meter.accounts().get(Account.Key.of(Grouping.LINK, null, "a>b")).gb)
                 .isCloseTo(1000, within(1e-6));
-        assertThat(meter.accounts().get(new Account.Key(Grouping.LINK, null, "b>c")).gb)
+        assertThat(meter.accounts().get(Account.Key.of(Grouping.LINK, null, "b>c")).gb)
                 .isEqualTo(1);
     }
 
@@ -244,7 +245,7 @@ class MeterTest {
         meter.add(new Event.Admit(3, hour(1), "large", large, grown, 1100 * usdPerGb, null, null));
 
         for (String link : List.of("a>c", "b>c")) {
-            assertThat(meter.accounts().get(new Account.Key(Grouping.LINK, null, link)).gb)
+            assertThat(meter.accounts().get(Account.Key.of(Grouping.LINK, null, link)).gb)
                     .isCloseTo(1000, within(1e-6));
         }
     }
@@ -272,7 +273,7 @@ class MeterTest {
         meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(topology(0))));
         line.values().forEach(meter::add);
 
-        assertThat(meter.accounts().get(new Account.Key(Grouping.LINK, null, "a>b")).gb)
+        assertThat(meter.accounts().get(Account.Key.of(Grouping.LINK, null, "a>b")).gb)
                 .isEqualTo(10);
     }
 
