@@ -92,7 +92,7 @@ public final class StallDetector {
     /** Room that is stranded with a silent cell goes by its age, since there may be too many quotas to count reviews for. */
     private boolean isDown(ResourceState state) {
         return silentReviewsOf(state) >= REVIEWS_UNTIL_DOWN
-                || (promptReviews.size() == REVIEWS_UNTIL_DOWN && state.strandedSince() <= promptReviews.element());
+                || (promptReviews.size() == REVIEWS_UNTIL_DOWN && state.strandedSince() < promptReviews.element());
     }
 
     private int silentReviewsOf(ResourceState state) {

@@ -119,6 +119,7 @@ public final class Peer {
 
     public void fellSilent() {
         silent = true;
+        receipts.fellSilent();
     }
 
     /** Something waits for the next message to it. */

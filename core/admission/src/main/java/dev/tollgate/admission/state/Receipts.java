@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  *              a receipt for a message from the horizon on
  * UNCONFIRMED ---------------------------------------------> CONFIRMED
- *      ^------- a new topology, or a new leader there -----------+
+ *      ^------- a new topology, silence, or a new leader there --+
  * </pre>
  *
  * While it is unconfirmed, all lines are sent again and again. The messages in between build on the last of those.
@@ -57,6 +57,12 @@ public final class Receipts {
             wholeAt = Timeline.LONG_AGO;
         }
         return isNew && !confirmed;
+    }
+
+    /** The cell may still hear this leader, and may elect one that has nothing to build on and cannot say so. */
+    void fellSilent() {
+        confirmed = false;
+        wholeAt = Timeline.LONG_AGO;
     }
 
     /** For the message of that stamp, under a version of the topology in which the two cells own so many resources. */

@@ -70,7 +70,7 @@ class ToldLinesTest {
     }
 
     private void receive(Message.Gossip gossip) {
-        if ((heard == null || gossip.follows(heard.epoch(), heard.stamp())) && WholeGossip.canComplete(gossip, heard)) {
+        if ((heard == null || gossip.name().follows(heard.name())) && WholeGossip.canComplete(gossip, heard)) {
             heard = WholeGossip.complete(gossip, heard);
             taken++;
             assertThat(heard.asOwner().lent()).isEqualTo(figuresByStamp.get(gossip.stamp()));
@@ -83,8 +83,8 @@ class ToldLinesTest {
     }
 
     private Message.Gossip gossip(long epoch, long[] column, int[] lines, Long since, Message.Sent receipt) {
-        Message.Offer offer = new Message.Offer(column, column, column, null, null, null, null, lines);
-        Message.Demand demand = new Message.Demand(new long[0], new long[0], new boolean[0], null, null, null);
+        Message.Offer offer = new Message.Offer(column, column, column, null, null, null, null, column, null, lines);
+        Message.Demand demand = new Message.Demand(new long[0], new long[0], new boolean[0], null, null, null, null, null);
         return new Message.Gossip(
                 0,
                 epoch,

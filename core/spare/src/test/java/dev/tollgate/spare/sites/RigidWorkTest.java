@@ -140,7 +140,7 @@ class RigidWorkTest {
     @Test
     void twoJobsThatEachGetOneSiteFirstDoNotBlockEachOther() {
         Map<String, Long> both = Map.of("a", CORES, "b", CORES);
-        Claim early = new Claim("second", "t", 2, 0, Map.of("b", CORES), 1, new Rigid(1, false));
+        Claim early = new Claim("second", "t", 2, 0, Map.of("b", CORES), 1, false, new Rigid(1, false));
         List.of("b1", "b2")
                 .forEach(agent -> world.agents
                         .get(agent)

@@ -45,6 +45,26 @@ class SharingTest {
     }
 
     @Test
+    void aHolderThatTurnsToAnotherNodeTakesNothingThatItCannotUse() {
+        Placement.Reserved needs = new Placement.Reserved(Map.of("b", CORES), Map.of("a>b", 400L));
+        world.hold("first", "x", 1, 0, needs);
+        world.hold("second", "x", 2, 0, Map.of("b", CORES));
+        world.run(2 * SECOND);
+        SpeedDesk second = world.desks.get("x");
+        Runnable secondKeepsItsShare = () ->
+                second.watch("second", world.now, seen -> assertThat(seen.speed()).isEqualTo(0.75));
+
+        // Once at each tick of a round, since the order of the two nodes' claims matters.
+        for (int turn = 0; turn < 5; turn++) {
+            world.hold("first", "y", 1, 0, needs);
+            world.run(SECOND, secondKeepsItsShare);
+            assertThat(world.speed("first")).isEqualTo(0.25);
+            world.hold("first", "x", 1, 0, needs);
+            world.run(3 * SECOND + SpareTimes.TICK, secondKeepsItsShare);
+        }
+    }
+
+    @Test
     void coresThatFallFreeGoToTheFirstInRankThoughAnotherAsksSooner() {
         world.reservedBy.get("owner").put("a", 50_000L);
         world.hold("second", "x", 2, 0, ALL_OF_A);

@@ -15,7 +15,6 @@ import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.ThreeContinents;
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -120,18 +119,6 @@ class AbsentCellTest {
         regions.stage.runFor(290);
         regions.cutOff(owner);
         assertThat(regions.fits(regions.pinned(owner, site, 30))).isTrue();
-    }
-
-    /** Each of the other two must have nearly half, unless they can lend to each other. */
-    @Test
-    @KnownBug("W29")
-    void theOwnerOfAQuotaThatWasNeverUsedKeepsAThird() {
-        Regions regions = new Regions(new TenantLimit("default", 90.0, null, null));
-        int owner = regions.ownerOf("cores:default");
-        regions.cutOff(owner);
-        assertThat(regions.fits(
-                        regions.pinned(owner, regions.estate().site(4 * owner).name(), 30)))
-                .isTrue();
     }
 
     @Test

@@ -24,6 +24,21 @@ class MistakenFenceTest {
                 .isThrownBy(() -> Simulation.withoutJobsOrProblems(seed).run(null));
     }
 
+    /** The others no longer listen to it, so its new leader cannot ask them for the gossip that it lacks. */
+    @Test
+    void aCellThatElectsALeaderWhileItIsFencedStillLearnsOfItsFence() {
+        Regions regions = new Regions();
+        regions.cutOff(AP);
+        regions.stage.runFor(2);
+        assertThat(regions.ask(NA, new Request.Fence("ap"))).isInstanceOf(Answer.Synced.class);
+        regions.stage.runFor(2);
+        regions.stage.world.group(AP).elect(1, 0);
+        regions.stage.world.network().heal();
+        regions.stage.runFor(3);
+
+        assertThat(regions.stage.world.group(AP).books().fenced(AP)).isTrue();
+    }
+
     /** The first write-off spares the lease, which then ends before the next is due. */
     @Test
     void aFenceTakesALoanBackFromACellThatStillRuns() {

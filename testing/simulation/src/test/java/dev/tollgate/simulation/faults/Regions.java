@@ -58,9 +58,13 @@ final class Regions {
 
     /** As during an upgrade. */
     static Regions atLevel(int featureLevel, TenantLimit... tenants) {
+        return atLevel(featureLevel, Invariant.class, tenants);
+    }
+
+    static Regions atLevel(int featureLevel, Class<?> checker, TenantLimit... tenants) {
         Topology plain = ThreeContinents.TOPOLOGY;
         return new Regions(new Stage(
-                new Topology(plain.sites(), plain.links(), List.of(tenants)), 3, 1, Invariant.class, featureLevel));
+                new Topology(plain.sites(), plain.links(), List.of(tenants)), 3, 1, checker, featureLevel));
     }
 
     static TenantLimit withDailyBudget(String tenant, double usd) {

@@ -5,6 +5,8 @@ import static dev.tollgate.simulation.faults.Regions.EU;
 import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -140,9 +142,10 @@ class StoppedCellTest {
 
     /** The checks of the loans' books are off, since the damage breaks them. */
     @ParameterizedTest
-    @ValueSource(longs = {1, 5_000, 100_000})
-    void aReturnThatStrayGossipMadeUpIsMadeGoodWhileTheLoanIsInUse(long millicores) {
-        Regions damaged = new Regions(NeverOverbooked.class);
+    @CsvSource({"1, false", "5000, false", "100000, false", "1, true", "5000, true", "100000, true"})
+    void aReturnThatStrayGossipMadeUpIsMadeGoodWhileTheLoanIsInUse(long millicores, boolean sparse) {
+        Regions damaged =
+                Regions.atLevel(sparse ? FeatureLevel.LATEST : FeatureLevel.LAST_RELEASE, NeverOverbooked.class);
         World its = damaged.stage.world;
         int site = damaged.estate().resourceIndex("eu0");
         int line = Arrays.binarySearch(damaged.estate().ownedBy(EU), site);
@@ -152,21 +155,27 @@ class StoppedCellTest {
         its.setTampering(new Tampering() {
             @Override
             public Message.Gossip said(Message.Gossip gossip) {
-                if (gossip.cell() == NA) {
+                if (gossip.cell() == NA && gossip.since() == null) {
                     gossip.asBorrower().returned()[line] = madeUp;
                 }
                 return gossip;
             }
         });
+        // Only a new leader is sent every line of sparse gossip, whether made up or true.
+        Runnable hearEveryLine = sparse ? () -> its.group(EU).elect(0, 0) : () -> {};
+        hearEveryLine.run();
         damaged.stage.runFor(1);
         assertThat(its.group(EU).books().loans().returned(site, NA)).isEqualTo(madeUp);
 
         its.setTampering(Tampering.NONE);
+        hearEveryLine.run();
 
         assertThat(damaged.keeps(id, 5)).isTrue();
         assertThat(its.group(NA).books().loans().outstanding(site, NA))
                 .as("what the borrower believes that it holds")
-                .isEqualTo(its.group(EU).books().loans().outstanding(site, NA));
+                .isEqualTo(its.group(EU).books().loans().outstanding(site, NA))
+                .as("with its float")
+                .isGreaterThan(100_000);
     }
 
     private void stopByStrayGossip(Set<Integer> cells) {
