@@ -163,7 +163,8 @@ class TopologyTest {
                 List.of(),
                 0L,
                 0,
-                0);
+                0,
+                List.of());
         ap.answers = request -> request instanceof Request.Report ? new Answer.Reported(hearsUs) : synced(FIRST);
         start(FIRST, eu, ap);
         await(() -> {
