@@ -47,11 +47,8 @@ final class AccountTable implements AutoCloseable {
     private static final byte BLOCKS = Byte.MAX_VALUE;
 
     /** The hash of its last event tells whether it is of this history. */
-    record Block(Meter.Mark end, int lastEventHash, int format) {
-        /** A table of another format is made again from the history. */
-        static final int FORMAT = 1;
-
-        static final Block NONE = new Block(Meter.Mark.START, 0, FORMAT);
+    record Block(Meter.Mark end, int lastEventHash) {
+        static final Block NONE = new Block(Meter.Mark.START, 0);
     }
 
     private final Options options = new Options()
@@ -122,14 +119,22 @@ final class AccountTable implements AutoCloseable {
         cursor = db.newIterator();
     }
 
-    /** Lengths come first, so that no name begins with another. */
+    /**
+     * Lengths come first, so that no name begins with another. A page's cursor holds a name, and the next page may be read
+     * by a leader of release 0.5.0, so only a grouping by label has the fields that it lacks.
+     */
     static byte[] name(Account.Key key) {
         ByteArrayOutputStream name = new ByteArrayOutputStream();
         name.write(GROUPINGS.indexOf(key.by().grouping()));
-        write(name, key.by().labelKey());
+        boolean byLabel = key.by().grouping().isByLabel();
+        if (byLabel) {
+            write(name, key.by().labelKey());
+        }
         write(name, key.tenant());
         write(name, key.place());
-        write(name, key.label());
+        if (byLabel) {
+            write(name, key.label());
+        }
         return name.toByteArray();
     }
 
@@ -143,8 +148,10 @@ final class AccountTable implements AutoCloseable {
 
     static Account.Key key(byte[] name) {
         ByteBuffer bytes = ByteBuffer.wrap(name);
-        return new Account.Key(
-                new Breakdown(GROUPINGS.get(bytes.get()), text(bytes)), text(bytes), text(bytes), text(bytes));
+        Grouping grouping = GROUPINGS.get(bytes.get());
+        boolean byLabel = grouping.isByLabel();
+        Breakdown by = new Breakdown(grouping, byLabel ? text(bytes) : null);
+        return new Account.Key(by, text(bytes), text(bytes), byLabel ? text(bytes) : null);
     }
 
     private static @Nullable String text(ByteBuffer bytes) {

@@ -35,8 +35,11 @@ public final class UsageIndex implements AutoCloseable {
     public static final int BLOCK_SIZE = 25_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(UsageIndex.class);
-    /** Raise it when the meter counts differently, so that the stored blocks are made again. */
-    private static final int RULES_VERSION = 2;
+    /**
+     * Raise it when the meter counts differently, or the table is laid out differently. The stored blocks are then made
+     * again, and also by an earlier release that a replica goes back to.
+     */
+    private static final int RULES_VERSION = 3;
 
     private static final int PAGE_EVENTS = 1000;
     private static final long IDLE_PAUSE_MS = 10_000;
@@ -145,8 +148,7 @@ public final class UsageIndex implements AutoCloseable {
                 return Report.Totals.of(timeMs, accounts, start.seq(), meter.accounts());
             }
             accounts.append(
-                    new AccountTable.Block(meter.mark(), eventHash(meter.mark().seq()), AccountTable.Block.FORMAT),
-                    meter.accounts());
+                    new AccountTable.Block(meter.mark(), eventHash(meter.mark().seq())), meter.accounts());
         } while (System.nanoTime() - deadlineNanos < 0);
         return null;
     }
@@ -198,11 +200,9 @@ public final class UsageIndex implements AutoCloseable {
             table = new AccountTable(folder, false);
             AccountTable.Block last = table.lastBlockBefore(Long.MAX_VALUE);
             return last.equals(AccountTable.Block.NONE)
-                            || (last.format() == AccountTable.Block.FORMAT
-                                    && last.lastEventHash()
-                                            == eventHash(last.end().seq()))
+                            || last.lastEventHash() == eventHash(last.end().seq())
                     ? table
-                    : startAgain("the history or the format has changed");
+                    : startAgain("the history or the rules have changed");
         } catch (UncheckedIOException missing) {
             return startAgain(missing.toString());
         } catch (RuntimeException unchecked) {

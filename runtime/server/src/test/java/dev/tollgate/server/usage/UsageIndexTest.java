@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.ledger.usage.Account;
+import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.ledger.usage.Usage;
@@ -210,6 +211,15 @@ class UsageIndexTest {
                         .isInstanceOf(InvalidInputException.class);
             }
         }
+    }
+
+    @Test
+    void aCursorIsTheSameAsThatOfTheLastReleaseWhichMayReadTheNextPage() {
+        String ofLastRelease = "7.AwACdAADZnI";
+        Account.Key after = new Account.Key(new Breakdown(Grouping.TENANT_SITE, null), "t", "fr", null);
+
+        assertThat(Report.Cursor.parse(ofLastRelease).after()).isEqualTo(after);
+        assertThat(new Report.Cursor(7, after).text()).isEqualTo(ofLastRelease);
     }
 
     private void checkAfterRestart() {
