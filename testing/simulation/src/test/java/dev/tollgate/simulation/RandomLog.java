@@ -1,5 +1,6 @@
 package dev.tollgate.simulation;
 
+import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.DateBounds;
 import dev.tollgate.ledger.Entry;
@@ -49,6 +50,8 @@ final class RandomLog {
     private final int cell;
     private final int highestLevel;
     private long dateMs = 1_801_400_000_000L;
+    private List<String> held = List.of();
+    private String absentId = "none";
     private long stamp;
     private long epoch;
     private long seq;
@@ -58,7 +61,7 @@ final class RandomLog {
         this.highestLevel = highestLevel;
         random = new Random(new SplittableRandom(seed).nextLong());
         cell = random.nextInt(SITES.size());
-        founding = Snapshot.founding(ClusterConfig.found(topology()).foundedAt(firstLevel), cell);
+        founding = Snapshot.founding(ClusterConfig.found(topology(firstLevel)).foundedAt(firstLevel), cell);
     }
 
     /** The ledger must have applied all the earlier ones. */
@@ -68,8 +71,7 @@ final class RandomLog {
             seq = 0;
             return Batch.opening(++epoch, dateMs);
         }
-        List<String> held =
-                ledger.snapshot().leases().stream().map(Snapshot.HeldLease::id).toList();
+        held = ledger.snapshot().leases().stream().map(Snapshot.HeldLease::id).toList();
         queries.removeIf(earlier -> !held.contains(earlier.id()) && oneIn(10));
         return new Batch(epoch, ++seq, dateMs, entries(ledger.books()));
     }
@@ -88,10 +90,19 @@ final class RandomLog {
                             || estate.resource(index).isBudget())
                     .toList();
             return List.of(new Entry.OpenShares(estate.charter().version(), limits));
+        } else if (estate.has(Capability.ARCHIVE) && oneIn(25)) {
+            return List.of(oneIn(2) ? new Entry.DigestOldEvents(100) : archive(books));
         } else if (oneIn(15)) {
             return Collections.nCopies(oneIn(40) ? 400 : oneIn(4) ? 8 : 1, new Entry.Tick(Ledger.MAX_TICK_MS));
         }
         return List.of(oneIn(4) ? aboutTheCell(books) : oneIn(2) ? aboutALease(books) : admit(estate));
+    }
+
+    /** No leader tries to decide an archived ID, so those that have ended are not drawn again. */
+    private Entry archive(LedgerView books) {
+        queries.removeIf(earlier -> !held.contains(earlier.id()));
+        absentId = "none" + step;
+        return new Entry.Archived(new ArchiveMark(random.nextInt(2), books.lastSeq()));
     }
 
     private Entry borrowAll(LedgerView books, int resource) {
@@ -108,13 +119,14 @@ final class RandomLog {
         Amendment amendment = new Amendment(estate.charter(), List.of(), books.raises());
         List<TermRequest.Pin> pins = List.of(new TermRequest.Pin(resource, 1000, books.clockMs() + 200_000));
         TermRequest term = new TermRequest(
-                1, ++stamp, random.nextInt(2), estate.charter().version(), books.clockMs(), pins, dateMs);
+                1, ++stamp, random.nextInt(2), estate.charter().version(), books.clockMs(), pins, dateMs, List.of(), Map.of(),
+                estate.has(Capability.SPARSE_GOSSIP) && oneIn(2));
         Assignment move = new Assignment(false, List.of(pick(SITES)), List.of(pick(TENANTS)), null, null);
         Entry nothing = new Entry.Barrier();
         return switch (random.nextInt(18)) {
             case 0 -> new Entry.Lent(resource, borrower, books.loans().lent(resource, borrower) + 10_000);
             case 1 -> new Entry.Returned(resource, borrower, books.loans().returned(resource, borrower) + 5000);
-            case 2 -> new Entry.Amend(amendment.edit(topology()));
+            case 2 -> new Entry.Amend(amendment.edit(topology(estate.charter().featureLevel())));
             case 3 ->
                 oneIn(2)
                         ? nothing
@@ -152,7 +164,7 @@ final class RandomLog {
     }
 
     private Entry aboutALease(LedgerView books) {
-        String id = queries.isEmpty() ? "none" : pick(queries).id();
+        String id = queries.isEmpty() ? absentId : pick(queries).id();
         return switch (random.nextInt(10)) {
             case 0 -> new Entry.Pin(id, books.clockMs() + random.nextInt(9000));
             case 1, 2 -> new Entry.Resume(id, pick(HOLDERS.subList(0, 3)));
@@ -190,13 +202,13 @@ final class RandomLog {
                 (old != null && !estate.hasLevel(FeatureLevel.THREE) && oneIn(2)) ? true : null);
     }
 
-    private Topology topology() {
+    private Topology topology(int level) {
         return new Topology(
                 SITES.stream()
                         .map(name -> new Site(name, "r" + name, 1, 60 + 40 * random.nextInt(4)))
                         .toList(),
                 List.of(new Link("a", "b", 10, 0.02, 5), new Link("b", "c", 10, 0.02, 5)),
-                TENANTS.stream().map(this::limits).toList());
+                TENANTS.stream().map(tenant -> withNewerLimits(limits(tenant), level)).toList());
     }
 
     private TenantLimit limits(String tenant) {
@@ -211,6 +223,18 @@ final class RandomLog {
                 oneIn(2) ? (Double) 9.0 : null,
                 oneIn(2) ? (Double) 30.0 : null,
                 oneIn(2) ? Map.of(pick(SITES), 10.0) : Map.of());
+    }
+
+    /** It draws nothing at earlier levels, whose logs have pinned digests. */
+    private TenantLimit withNewerLimits(TenantLimit older, int level) {
+        if (!Capability.RUN_LIMITS.isIn(level)) {
+            return older;
+        }
+        return older.toBuilder()
+                .maxRunS(oneIn(2) ? (Double) (5.0 + random.nextInt(40)) : null)
+                .maxRunning(oneIn(2) ? (Integer) (6 + random.nextInt(20)) : null)
+                .parent(older.name().equals(TENANTS.get(1)) && oneIn(2) ? TENANTS.get(0) : null)
+                .build();
     }
 
     private boolean oneIn(int draws) {
