@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * bids for all that it lacks or for nothing, and each of its plans judges the bid again.
  */
 final class Bids {
-    /** @param needs of what it will take, the resources that it has lacked */
-    private record Wish(Claims needs, long start) {}
+    /**
+     * @param needs of what it will take, the resources that it has lacked
+     * @param costs by resource, what its hold was taken to cost
+     */
+    private record Wish(Claims needs, long start, Map<Integer, Double> costs) {}
 
     private final ResourceStates states;
     private final Timeline time;
@@ -54,11 +57,14 @@ final class Bids {
                         : 0);
         long start = time.now();
         double cost = 0;
+        Map<Integer, Double> costs = new HashMap<>(old == null ? Map.of() : old.costs);
         boolean open = true;
         for (int resource : needs.resources()) {
             ResourceState state = states.get(resource);
             forecasts.ask(attempt, state);
-            Forecast forecast = forecasts.untilFree(state, needs.amountOf(resource));
+            Forecast forecast = forecasts.untilFree(state, needs.amountOf(resource))
+                    .costingAtMost(costs.getOrDefault(resource, Double.POSITIVE_INFINITY));
+            costs.put(resource, forecast.cost());
             start = Math.max(start, forecast.at());
             cost += forecast.cost();
             open &= holds.isOpenTo(attempt, state);
@@ -71,7 +77,7 @@ final class Bids {
             // Queries that end by the start may use the room. If that could move it on, they would put it off for ever.
             place(
                     attempt,
-                    new Wish(needs, old != null && old.start > time.now() ? Math.min(old.start, start) : start),
+                    new Wish(needs, old != null && old.start > time.now() ? Math.min(old.start, start) : start, costs),
                     had);
         } else {
             withdraw(attempt);

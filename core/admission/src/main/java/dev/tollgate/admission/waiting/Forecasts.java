@@ -32,7 +32,15 @@ final class Forecasts {
      * @param at when the last of it does
      * @param cost the value that is turned away if it is held until then
      */
-    record Forecast(long at, double cost) {}
+    record Forecast(long at, double cost) {
+        /**
+         * A valuable query that passes through a hold is one more that must end, and its value would then end the hold. So
+         * a hold's cost never counts for more than when it was agreed to.
+         */
+        Forecast costingAtMost(double agreed) {
+            return new Forecast(at, Math.min(cost, agreed));
+        }
+    }
 
     private final ResourceStates states;
     private final Timeline time;

@@ -36,6 +36,8 @@ final class Holds {
     private static final class Hold {
         Bid bid;
         long judgedAt;
+        /** At the owner: the lowest cost that it has forecast for the hold. */
+        double agreedCost = Double.POSITIVE_INFINITY;
         /** What this cell's queries that rank before the holder may still take. */
         double passingCores;
         /** The value that this cell has rejected for want of the held room. */
@@ -133,7 +135,7 @@ final class Holds {
         if (bid == null) {
             holds.remove(state.index);
         } else {
-            hold = hold != null && hold.isFor(bid.cell(), bid.ticket()) ? hold : new Hold(bid, time.now());
+            hold = hold != null && hold.isFor(bid.cell(), bid.ticket()) ? hold : newHold(bid, state);
             hold.bid = bid;
             holds.put(state.index, hold);
             if (bidder != null && isFor(hold, bidder)) {
@@ -145,6 +147,14 @@ final class Holds {
         if (held != state.held()) {
             state.setHeld(held);
         }
+    }
+
+    private Hold newHold(Bid bid, ResourceState state) {
+        Hold hold = new Hold(bid, time.now());
+        if (state.owned) {
+            hold.agreedCost = forecasts.untilFree(state, bid.amount()).cost();
+        }
+        return hold;
     }
 
     /** Queries overrun, and waits end, without any change of the resource. */
@@ -160,7 +170,7 @@ final class Holds {
                 .findAny()
                 .orElse(null);
         return bids.stream()
-                .filter(bid -> (kept == null || Rank.of(bid).displaces(Rank.of(kept))) && isWorthIt(bid, state))
+                .filter(bid -> (kept == null || Rank.of(bid).displaces(Rank.of(kept))) && isWorthIt(bid, forecasts.untilFree(state, bid.amount())))
                 .min(Comparator.comparing(Rank::of))
                 .orElse(kept);
     }
@@ -170,11 +180,12 @@ final class Holds {
             return true;
         }
         hold.judgedAt = time.now();
-        return isWorthIt(bid, state);
+        Forecast forecast = forecasts.untilFree(state, bid.amount()).costingAtMost(hold.agreedCost);
+        hold.agreedCost = forecast.cost();
+        return isWorthIt(bid, forecast);
     }
 
-    private boolean isWorthIt(Bid bid, ResourceState state) {
-        Forecast forecast = forecasts.untilFree(state, bid.amount());
+    private boolean isWorthIt(Bid bid, Forecast forecast) {
         return forecast.at() <= Math.max(time.now(), bid.startBy()) && forecast.cost() <= bid.allowance();
     }
 
