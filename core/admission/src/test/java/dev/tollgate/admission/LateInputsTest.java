@@ -3,6 +3,7 @@ package dev.tollgate.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.leader.Leader;
+import dev.tollgate.admission.scheduling.TimeoutPolicy;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
@@ -91,6 +92,7 @@ class LateInputsTest implements Outbox {
         for (Query query : List.of(old, smaller)) {
             send(new Request.Submit(query, 10_000));
             pass(1000);
+            pass(1000); // Only a term that was asked for after the booking pins it.
             hear(0, 5000, 0, null, List.of());
             settle();
             echo("s0", 10_000);
@@ -118,6 +120,21 @@ class LateInputsTest implements Outbox {
         }
 
         assertThat(answers).singleElement().isInstanceOf(Answer.Overloaded.class);
+        assertThat(proposed).noneMatch(Entry.Reject.class::isInstance);
+    }
+
+    /** It has waited for news in vain, which then comes between the turn that drafts it and the turn that books it. */
+    @Test
+    void aDraftedRefusalDoesNotOutliveTheFiguresThatItRestsOn() {
+        hearOfUse(10_000);
+        passWithLiveSites(100);
+        for (int place = 0; place < 40; place++) {
+            send(new Request.Submit(Query.of("q" + place + "@s1", 10, List.of(Input.of(List.of("s0"), 1, 0.001))), 10_000));
+        }
+        pass(TimeoutPolicy.LONGEST_NEWS_WAIT + 1000);
+        hearOfUse(0);
+        settle();
+
         assertThat(proposed).noneMatch(Entry.Reject.class::isInstance);
     }
 

@@ -66,6 +66,15 @@ final class Doubts {
         return reason.equals(refusal.reason()) ? null : anyway.rejection();
     }
 
+    /** Whether gossip, an echo or a reading of the date could show that it was never true. */
+    static boolean mayRestOnOldNews(Decision.Rejection refusal, Peers peers) {
+        String reason = refusal.reason();
+        return refusal.retryable()
+                && (reason.equals(Reasons.UNREACHABLE)
+                        || reason.equals(Reasons.OVER_BUDGET)
+                        || (SHORTAGES.contains(reason) && !peers.all().isEmpty()));
+    }
+
     private boolean mayHaveRenewed(Decision.Rejection refusal) {
         DateBounds date = calendar.bounds();
         List<BillingPeriod> spent = refusal.blockedBy().stream()

@@ -178,7 +178,7 @@ public final class PlanningTurns {
             }
             Plan standing = drafts.standing(place);
             Plan draft = standing != null ? standing : drafts.repriced(place);
-            if (draft == null || (afterInputs && wouldWait(attempt, draft))) {
+            if (draft == null || (afterInputs && mayBeOutdated(attempt, draft))) {
                 left.add(attempt);
             } else {
                 attempt.planningTime = drafts.took(place);
@@ -189,10 +189,14 @@ public final class PlanningTurns {
         return left;
     }
 
-    /** What it would wait for may have come while it was drafted, and then nothing would wake it. */
-    private boolean wouldWait(Attempt attempt, Plan draft) {
+    /**
+     * What it would wait for may have come while it was drafted, and then nothing would wake it. So may the news that ends
+     * a doubt about its reason, and the old refusal would then pass for certain.
+     */
+    private boolean mayBeOutdated(Attempt attempt, Plan draft) {
         return draft.verdict() instanceof Verdict.Refuse refuse
-                && timeouts.finalAt(attempt, refuse.rejection()) > time.now();
+                && (timeouts.finalAt(attempt, refuse.rejection()) > time.now()
+                        || Doubts.mayRestOnOldNews(refuse.rejection(), context.peers()));
     }
 
     /** One at a time, so that each sees what those before it have left. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The waiting line's part of the gossip. It says nothing of a resource unless a waiting query has asked about it. */
 final class LineGossip implements WaitingNews {
-    private record Question(int cell, int resource, long reserved) {}
+    private record Question(int cell, int resource, long use) {}
 
     private final ResourceStates states;
     private final Timeline time;
@@ -99,10 +99,13 @@ final class LineGossip implements WaitingNews {
                 uses);
     }
 
-    /** Urgent gossip repeats the last sweep's. But under a hold, a release that still seemed to come would be given away. */
+    /**
+     * Urgent gossip repeats the last sweep's. But under a hold, the ends must match the use that the same gossip tells. A
+     * release that still seemed to come would be given away, and a booking that seemed never to end would end the hold.
+     */
     private List<End> endsFor(int cell, ResourceState state) {
-        long reserved = !state.owned && holds.chosen(state) != null ? state.reserved() : 0;
-        return answered.computeIfAbsent(new Question(cell, state.index, reserved), question -> stepsFor(cell, state));
+        long use = holds.chosen(state) == null ? 0 : state.need() + (state.owned ? state.usedByOthers() : 0);
+        return answered.computeIfAbsent(new Question(cell, state.index, use), question -> stepsFor(cell, state));
     }
 
     /** Ends that are about equally far off are told as one, at the last of them, so the list is short however much runs. */

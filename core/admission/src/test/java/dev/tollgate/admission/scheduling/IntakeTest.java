@@ -74,7 +74,7 @@ class IntakeTest {
         time.moveTo(5 * Timeline.SECOND);
         assertThat(intake.overloadedTenants()).isEmpty();
 
-        add("flood", 101, 1);
+        add("flood", 500, 1);
         time.moveTo(10 * Timeline.SECOND);
         for (int more = 0; more < 1000; more++) {
             assertThat(intake.overloadedTenants()).containsExactly("flood");
@@ -84,13 +84,13 @@ class IntakeTest {
 
     @Test
     void aThinFloodUnderManyNamesIsShed() {
-        for (int name = 0; name < 60; name++) {
+        for (int name = 0; name < 300; name++) {
             add("flood" + name, 10, 1);
         }
         add("light", 2, 1);
         time.moveTo(Timeline.SECOND);
 
-        assertThat(intake.overloadedTenants()).hasSize(60).doesNotContain("light");
+        assertThat(intake.overloadedTenants()).hasSize(300).doesNotContain("light");
     }
 
     @ParameterizedTest
