@@ -141,13 +141,17 @@ final class Forecasts {
 
     /** What those same ends free by then. A stated time moves with each message's trip, so it may be a little later. */
     long releasedBut(int cell, ResourceState state, long by) {
-        long released = running.releasedBy(state, by);
+        long released = 0;
+        long stated = 0;
         for (Statement statement : statements.about(state)) {
+            stated += statement.endingBetween(Timeline.LONG_AGO, Timeline.NEVER);
             if (statement.cell() != cell && by > time.now()) {
                 released += statement.endingBetween(Timeline.LONG_AGO, by + WaitingRules.GRAIN);
             }
         }
-        return released;
+        // A booking's end is stated before its loan is made. Until then it takes no room here, and so will free none.
+        long unlent = Math.max(0, stated - state.usedByOthers());
+        return running.releasedBy(state, by) + Math.max(0, released - unlent);
     }
 
     /** The room without all that is not known to be in use then. Money does not come back. */
