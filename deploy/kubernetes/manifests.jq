@@ -43,6 +43,13 @@ def folder_claims:
   | map({path, claim: "\($service)-\(.name | dns_label)"})
   | (map(.claim) | repeated | select(length > 0) | refuse("two folders would share the claim \(.[0]). Rename one.")), .;
 
+# Where a relay has its buckets' keys. The operator makes the Secret, since the kit never sees them.
+def keys_folder:
+  [.folders[].credentials_file // empty | sub("/[^/]*$"; "")] | unique
+  | if length > 1 or any(test("^(/tmp|/(etc|run|opt)(/tollgate(/.*)?)?)?$")) then
+      refuse("a relay's credentials files lie in \(map(. + "/") | join(", ")). Put them in one folder that holds nothing else, such as /etc/tollgate-keys/.")
+    else .[] end;
+
 # All replicas share one claim for it, which the operator makes.
 def archive_folder: select(.role == "replica") | $archive // empty | select(startswith("file://")) | ltrimstr("file://");
 
@@ -77,6 +84,7 @@ def container($data_dir): {
     {name: "tmp", mountPath: "/tmp"},
     (select(.role == "replica") | {name: "data", mountPath: $data_dir}),
     (archive_folder | {name: "archive", mountPath: .}),
+    (keys_folder | {name: "keys", mountPath: ., readOnly: true}),
     (folder_claims | to_entries[] | {name: "folder-\(.key)", mountPath: .value.path, readOnly: true})]};
 
 def pod($data_dir): {
@@ -101,6 +109,7 @@ def pod($data_dir): {
       {name: "run", emptyDir: {}},
       {name: "tmp", emptyDir: {}},
       (archive_folder | {name: "archive", persistentVolumeClaim: {claimName: "tollgate-archive"}}),
+      (.service as $service | keys_folder | {name: "keys", secret: {secretName: "\($service)-keys", defaultMode: 288}}),
       # Unless the claim is read-only, fsGroup would change the owner of every file in it.
       (folder_claims | to_entries[]
         | {name: "folder-\(.key)", persistentVolumeClaim: {claimName: .value.claim, readOnly: true}})]}};

@@ -32,13 +32,14 @@ function render(kit, hostsEach, hostName = (site, index) => `${site}-${index}.to
     links: names.slice(1).map((b) => ({ a: names[0], b, gbps: 1, usd_per_gb: 0, rtt_ms: 10 })),
   };
   const hosts = names.map((site) => [site, Array.from({ length: hostsEach }, (_, index) => hostName(site, index))]);
+  const exposure = { folders: FOLDERS.map((folder) => ({ tenants: ["*"], ...folder })) };
   const run = (command, ...words) => execFileSync(join(HOME, command), words, { cwd: work, stdio: "pipe" }).toString();
   run(
     "bin/tollgate",
     "configure",
     `--topology=${file("topology.json", topology)}`,
     `--hosts=${file("hosts.json", { sites: Object.fromEntries(hosts), reroutes: false })}`,
-    `--expose=${file("expose.json", { folders: FOLDERS.map((folder) => ({ tenants: ["*"], ...folder })) })}`,
+    ...(options.some((option) => option.startsWith("--expose")) ? [] : [`--expose=${file("expose.json", exposure)}`]),
     "--workers=1",
     `--out=${kit}`,
     ...options,
@@ -280,6 +281,21 @@ test("only replicas get an archive's keys or its shared folder, and its URL is i
   }
   const replica = first(render("folder", 8, undefined, "--archive=file:///mnt/old"), "replica");
   assert.equal(volumeAt(replica, "/mnt/old").persistentVolumeClaim.claimName, "tollgate-archive");
+});
+
+test("a relay's bucket needs no claim and no capability, and its keys come from a Secret", () => {
+  const path = "s3://lake/tables?endpoint=http://127.0.0.1:1&region=r";
+  const expose = (keys) => {
+    const folders = [{ name: "lake", site: "fra", path, credentials_file: keys, tenants: ["*"] }];
+    writeFileSync(join(work, "buckets.json"), JSON.stringify({ folders }));
+    return "--expose=buckets.json";
+  };
+  const relay = first(render("keys-kit", 8, undefined, expose("/etc/tollgate-keys/lake")), "relay");
+  new StatefulSet(relay.set).validate();
+  assert.equal(volumeAt(relay, "/etc/tollgate-keys/lake").secret.secretName, `${relay.set.metadata.name}-keys`);
+  assert.ok(relay.pod.volumes.every((volume) => !volume.persistentVolumeClaim));
+  assert.deepEqual(relay.container.securityContext.capabilities, { drop: ["ALL"] });
+  assert.throws(() => render("hidden-keys", 8, undefined, expose("/etc/tollgate/lake")), /holds nothing else/);
 });
 
 test("a standby has a replica's volume, and counts in its cell's disruption budget", () => {

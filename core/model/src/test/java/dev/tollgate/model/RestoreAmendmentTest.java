@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class RestoreAmendmentTest {
@@ -14,6 +15,8 @@ class RestoreAmendmentTest {
             List.of(new Site("a", "r", 1, 8)),
             List.of(),
             TENANTS.stream().map(name -> new TenantLimit(name, 1.0, null, null)).toList()));
+    private static final ClusterConfig TWO_CELLS = ClusterConfig.found(
+            new Topology(List.of(new Site("a", "a", 1, 8), new Site("b", "b", 1, 8)), List.of()));
 
     @Test
     void theOnlyCellsHeirTakesAllItsQuotasButNoneOfItsIds() {
@@ -37,6 +40,37 @@ class RestoreAmendmentTest {
     void aRestoreIsRefusedDuringAnUpgrade() {
         assertThatThrownBy(() -> restore(ONE_CELL.foundedAt(FeatureLevel.LAST_RELEASE), "all-2", 7))
                 .hasMessageContaining("runs this release");
+    }
+
+    @Test
+    void aRestoresWordIsAboutItsOwnCellAndLeavesAnothersWaitAsItWas() {
+        ClusterConfig first = restoreOneOfTwo(TWO_CELLS, "a", null);
+        ClusterConfig second = restoreOneOfTwo(first, "b", 60);
+
+        assertThat(second.owners().moves()).hasSize(2).allSatisfy(move -> {
+            assertThat(move.leasesEndInS(0)).isEqualTo((long) Query.MAX_LEASE_S);
+            assertThat(move.leasesEndInS(1)).isEqualTo(60);
+        });
+    }
+
+    @Test
+    void theWordsOfTwoRestoresAddUpAndNeitherShortensTheOther() {
+        ClusterConfig first = restoreOneOfTwo(TWO_CELLS, "a", 600);
+        ClusterConfig second = restoreOneOfTwo(first, "b", 60);
+
+        assertThat(first.owners().moves().get(0).leasesEndInS(1)).isEqualTo((long) Query.MAX_LEASE_S);
+        assertThat(second.owners().moves()).hasSize(2).allSatisfy(move -> {
+            assertThat(move.leasesEndInS(0)).isEqualTo(600);
+            assertThat(move.leasesEndInS(1)).isBetween(60L, 600L);
+        });
+    }
+
+    private static ClusterConfig restoreOneOfTwo(ClusterConfig base, String lost, @Nullable Integer leasesEndInS) {
+        return new Amendment(base, List.of("a", "b"))
+                .assign(
+                        lost + "-2",
+                        new Assignment(
+                                true, List.of(lost), List.of(), null, leasesEndInS, ArchivedCell.of(lost, 1, 0, 7)));
     }
 
     private static ClusterConfig restore(ClusterConfig base, String heir, long lastSeq) {

@@ -50,6 +50,20 @@ class AllowanceAfterFaultsTest {
         }
     }
 
+    /** The ranges lie whole in the reader's buffers when it loses them. */
+    @Test
+    void theRestOfFortyRangesThatWereReadAheadFitsTheirAllowance() throws Exception {
+        rig.admit("q", GB, FAST_KBPS, 60, "ac");
+        for (int kept : List.of(0, 10_000)) {
+            for (int from = 0; from < 4_000_000; from += 100_000) {
+                String range = "bytes=" + (from + kept) + "-" + (from + 99_999);
+                assertThat(rig.get("c", "q" + FILE, "Range", range).statusCode())
+                        .as(range)
+                        .isEqualTo(206);
+            }
+        }
+    }
+
     @Test
     @KnownBug("KN45")
     void aRestartOfEveryRelayOnTheRouteGivesNoNewAllowance() throws Exception {

@@ -52,7 +52,7 @@ class BucketsIT {
         rig = new ThreeRelays(
                 root,
                 List.of(
-                        new ExposedFolder("d", "a", server.url("lake"), null, null, null, keys),
+                        new ExposedFolder("d", "a", server.url("lake"), null, ExposedFolder.ALL_TENANTS, null, keys),
                         new ExposedFolder("hr", "a", server.url("lake/hr"), null, List.of("crm"), null, keys),
                         new ExposedFolder("eu", "a", server.url("lake/eu"), List.of("a", "c"), null, null, keys),
                         new ExposedFolder("locked", "c", server.url("lake"), null, null, null, wrongKeys.toString()),
@@ -132,6 +132,18 @@ class BucketsIT {
     }
 
     @Test
+    void aTablesStatisticsAreUnderTheRulesOfEveryPrefixInsideIt() throws Exception {
+        for (String file : List.of("_delta_log/0.json", "metadata/f00-m0.avro", "metadata/snap-1-1-f00.avro")) {
+            put("lake/" + file, "55555");
+            put("lake/h/" + file, "open");
+
+            expect(get("far", "d/" + file), 403, "may hold values of hr");
+            expect(get("crm:direct", "d/" + file), 200, "55555");
+            expect(get("far", "d/h/" + file), 200, "open");
+        }
+    }
+
+    @Test
     void aPathCannotLeaveItsPrefix() throws Exception {
         put("outside", "private");
         for (String path :
@@ -148,7 +160,8 @@ class BucketsIT {
         String etag = Json.parseReply(ask("a", "far/copies/d/equal").body(), CopyView.class)
                 .etag();
         expect(get("from-b", "d/equal", "If-Match", etag), 200, "700000");
-        String stale = etagOf(get("from-b", "d/stale", "Tollgate-Digest", "sha-256"));
+        String stale = Json.parseReply(ask("b", "from-b/copies/d/stale").body(), CopyView.class)
+                .etag();
         expect(get("far", "d/stale", "If-Match", stale), 412, "another version");
     }
 

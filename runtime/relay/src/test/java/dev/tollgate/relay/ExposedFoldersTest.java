@@ -36,6 +36,11 @@ class ExposedFoldersTest {
                 "data/small",
                 "data/_delta_log/0.json",
                 "data/open/_delta_log/0.json",
+                "data/metadata/f00-m0.avro",
+                "data/metadata/1-f00.stats",
+                "data/metadata/partition-stats-1-f00.parquet",
+                "data/metadata/notes.csv",
+                "data/open/metadata/f00-m0.avro",
                 "data/hr/pay",
                 "data/eu/rows",
                 "data/%C3%A9.txt",
@@ -84,6 +89,12 @@ class ExposedFoldersTest {
         "near, d/_delta_log/0.json, 403, hr is not open to the tenant",
         "crm:own, d/_delta_log/0.json, 200, the data",
         "far, d/open/_delta_log/0.json, 200, the data",
+        "far, d/metadata/f00-m0.avro, 403, 'may hold values'",
+        "near, d/metadata/1-f00.stats, 403, hr is not open to the tenant",
+        "near, d/metadata/partition-stats-1-f00.parquet, 403, hr is not open to the tenant",
+        "crm:own, d/metadata/f00-m0.avro, 200, the data",
+        "far, d/metadata/notes.csv, 200, the data",
+        "far, d/open/metadata/f00-m0.avro, 200, the data",
         "far, d/small, 200, the data"
     })
     void theRulesOfEveryFolderThatHoldsAFileApply(String id, String file, int status, String text) throws Exception {

@@ -119,6 +119,12 @@ class FileStampsTest {
                 .contains("noexec");
     }
 
+    @Test
+    void aBucketNeedsNoLibrary() throws Exception {
+        Needs.require(System.getProperty("user.name").equals("root"), "Only root can limit capabilities");
+        assertThat(firstLineOf(StartWithBucket.class, "-all")).isEqualTo("started");
+    }
+
     private static String settleWith(String capabilities, Path path) throws Exception {
         return firstLineOf(Settle.class, capabilities, path.toString());
     }
@@ -157,6 +163,20 @@ class FileStampsTest {
             } catch (InvalidInputException refusal) {
                 System.out.println(refusal.getMessage());
             }
+        }
+    }
+
+    /** Checks a bucket as a relay's start does, where no native library can be loaded. */
+    static final class StartWithBucket {
+        private StartWithBucket() {}
+
+        public static void main(String[] words) {
+            List.of("jna.nounpack", "jna.nosys").forEach(property -> System.setProperty(property, "true"));
+            String url = "s3://lake?endpoint=http://127.0.0.1:1&region=r";
+            ExposedFolders.checkAtStart(
+                    List.of(new ExposedFolder("d", "a", url, null, null, null, "/keys")),
+                    new NodeConfig.Listen("127.0.0.1:1", "127.0.0.1:2", null, "127.0.0.1:3"));
+            System.out.println("started");
         }
     }
 

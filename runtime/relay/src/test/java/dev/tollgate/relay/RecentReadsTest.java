@@ -71,13 +71,49 @@ class RecentReadsTest {
         assertThat(charged).isGreaterThanOrEqualTo(100 + 10 * 50 - ALLOWANCE);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aReaderThatReadsFarAheadPaysOnceForAllThatItResumes(boolean haveEnded) {
+        for (int file = 0; file < 500; file++) {
+            RecentReads.Sent ahead = read(reads, "file" + file, 0, 7, 500 * ALLOWANCE);
+            charged -= haveEnded ? reads.end(ahead, 0) : 0;
+        }
+        for (int file = 0; file < 500; file++) {
+            charged -= reads.end(read(reads, "file" + file, 10, 7, 500 * ALLOWANCE), 0);
+        }
+
+        assertThat(charged).isEqualTo(500 * 100);
+    }
+
+    @Test
+    void whenMemoryIsFullTheOldestEndedReadsGoButNoQuerysLastOnes() {
+        EndedReads ended = new EndedReads(100 * EndedReads.HEAP_BYTES_PER_READ);
+        RecentReads quiet = new RecentReads(ended);
+        RecentReads busy = new RecentReads(ended);
+        quiet.end(read(quiet, "own", 0, 7, ALLOWANCE), 0);
+        for (int file = 0; file < 200; file++) {
+            busy.end(read(busy, "file" + file, 0, 7, ALLOWANCE), 0);
+        }
+
+        assertThat(busy.excusable("file99", "bytes=10-", ALLOWANCE)).isZero();
+        assertThat(busy.excusable("file100", "bytes=10-", ALLOWANCE)).isEqualTo(90);
+        assertThat(quiet.excusable("own", "bytes=10-", ALLOWANCE)).isEqualTo(90);
+        assertThat(quiet.excusable("file100", "bytes=10-", ALLOWANCE))
+                .as("another query's read")
+                .isZero();
+    }
+
     private RecentReads.Sent read(long from, int version) {
-        return reads.begin(
-                "file",
+        return read(reads, "file", from, version, ALLOWANCE);
+    }
+
+    private RecentReads.Sent read(RecentReads query, String file, long from, int version, long allowance) {
+        return query.begin(
+                file,
                 "bytes=" + from + "-",
                 version,
                 new ByteRange(from, 100 - from),
-                ALLOWANCE,
+                allowance,
                 bytes -> charged += bytes);
     }
 }

@@ -56,6 +56,21 @@ class TopologiesTest {
         assertThat(sender.bytesPerS(LINK)).isEqualTo(5);
     }
 
+    @Test
+    void aRoundTripThatARelayOfTheLastReleaseHasDroppedIsFilledInByTheSameVersion() {
+        tellSender(Map.of("version", FOUNDED.version(), "bytes_per_s", BYTES_PER_GBIT, "amender", 0));
+        assertThat(sender.roundTripS(LINK)).isZero();
+
+        gbpsAfter(FOUNDED, true, List.of());
+        assertThat(sender.roundTripS(LINK)).isEqualTo(0.001);
+
+        tellSender(Map.of("version", FOUNDED.version(), "bytes_per_s", BYTES_PER_GBIT, "amender", 1));
+        assertThat(sender.roundTripS(LINK)).isEqualTo(0.001);
+
+        tellSender(Map.of("version", FOUNDED.version() + 1, "bytes_per_s", 5, "amender", 1));
+        assertThat(sender.roundTripS(LINK)).as("of a later version").isZero();
+    }
+
     private double gbpsAfter(ClusterConfig config, boolean latest, List<String> fencedCells) {
         topologies.adopt(TopologyView.of(config, latest, fencedCells));
         tellSender(reader.of(List.of(LINK)).get(LINK));

@@ -21,6 +21,18 @@ import dev.tollgate.testbed.cluster.Lifetime;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.cluster.Options;
 import dev.tollgate.testbed.cluster.Poll;
+import com.sun.net.httpserver.HttpServer;
+import dev.tollgate.formats.Json;
+import dev.tollgate.model.Amendment;
+import dev.tollgate.model.Assignment;
+import dev.tollgate.model.CapacityView;
+import dev.tollgate.model.CapacityView.CellView;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.TopologyView;
+import dev.tollgate.ports.Ports;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.util.Map;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -101,6 +113,63 @@ class RestoreIT {
                                 .expect(0))
                         .contains("finance");
             }
+        }
+    }
+
+    /** The node stands for a second cell, which has lost sight of the first while a third still hears it. */
+    @Test
+    void aRefusedFenceLeavesTheArchiveAsItWas() throws Exception {
+        ClusterConfig charter;
+        try (LocalCluster cluster = LocalCluster.prepare(
+                folder.resolve("cluster"), Options.of(Launch.THREE_SITES).withWan(false), Lifetime.ATTACHED)) {
+            cluster.useArchive(new ArchiveChoice(archiveUrl(), null));
+            cluster.start(line -> {});
+            try (TollgateClient connected = connect(cluster.nodes().node("a-agent-1"))) {
+                connected.blocking().cancel("cancelled@a");
+                awaitUpload(cluster, "all", connected.blocking());
+            }
+            charter = cluster.charter();
+        }
+        ClusterConfig twoCells = new Amendment(charter, List.of())
+                .assign("other", new Assignment(true, List.of("c"), List.of(), null, null));
+        CellView other = new CellView("other", 0, true, null, false, 0, 0, 0, 0, List.of(), List.of());
+        List<Path> before = archiveFiles();
+        HttpServer node = HttpServer.create(new InetSocketAddress(Ports.HOST, Ports.free()), 0);
+        answer(node, "/v1/topology", 200, TopologyView.of(twoCells, true, List.of()));
+        answer(node, "/v1/capacity", 200, new CapacityView(List.of(), List.of(other), List.of()));
+        answer(node, "/v1/cells/all/fence", 400, Map.of("detail", "cell is still answering third."));
+        node.start();
+        try {
+            Launch refused = Launch.tollgate(
+                    folder,
+                    "cell",
+                    "restore",
+                    "all",
+                    "--url=http://" + Ports.HOST + ":" + node.getAddress().getPort(),
+                    "--archive=" + archiveUrl(),
+                    "--out=join.json",
+                    "--accept-data-loss");
+            assertThat(refused.expect(2)).contains("still answering third");
+        } finally {
+            node.stop(0);
+        }
+
+        assertThat(archiveFiles()).isEqualTo(before);
+        assertThat(folder.resolve("join.json")).doesNotExist();
+    }
+
+    private static void answer(HttpServer node, String path, int status, Object body) {
+        node.createContext(path, exchange -> {
+            byte[] bytes = Json.bytes(body);
+            exchange.sendResponseHeaders(status, bytes.length);
+            exchange.getResponseBody().write(bytes);
+            exchange.close();
+        });
+    }
+
+    private List<Path> archiveFiles() throws IOException {
+        try (Stream<Path> files = Files.walk(folder.resolve("archive"))) {
+            return files.sorted().toList();
         }
     }
 

@@ -18,7 +18,6 @@ import java.net.URI;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,10 +98,9 @@ public record Deployment(
     /** Whether the order would leave a replica with no host, which is right only once its cell is fenced. */
     boolean strandsAReplica(Topology topology, Founding asked, Hosts listed) {
         ClusterConfig config = added.amend(latest, topology);
-        ReplicaSites moved = replicaSites.with(asked, config, added.fencedCells());
-        return moved.applyTo(config).cells().stream()
+        return replicaSites.with(asked, config, added.fencedCells()).applyTo(config).cells().stream()
                 .filter(cell -> !added.fencedCells().contains(cell.name()))
-                .flatMap(cell -> Stream.concat(cell.replicaSites().stream(), moved.standbysOf(cell.name()).stream()))
+                .flatMap(cell -> cell.replicaSites().stream())
                 .anyMatch(site -> listed.at(site).isEmpty());
     }
 
