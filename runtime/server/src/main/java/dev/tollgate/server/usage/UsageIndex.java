@@ -59,6 +59,10 @@ public final class UsageIndex implements AutoCloseable {
 
     /** Those by which the open table was made. */
     private List<DateCorrection> corrections = List.of();
+
+    /** Of the history's first event, which may have to be fetched from the archive. Null until a block needs it. */
+    private @Nullable Integer firstEventHash;
+
     /** Kept until its last page is read, so that each page need not sum its edges again. */
     private @Nullable Report unfinished;
 
@@ -209,6 +213,7 @@ public final class UsageIndex implements AutoCloseable {
 
     private AccountTable startAgain(String why) {
         LOG.debug("Summing up usage from the start: {}", why);
+        firstEventHash = null;
         closeTable();
         table = new AccountTable(folder, true);
         return table;
@@ -232,11 +237,10 @@ public final class UsageIndex implements AutoCloseable {
                 .filter(one -> one.afterSeq() < seq)
                 .mapToLong(DateCorrection::byMs)
                 .sum();
-        return Objects.hash(
-                RULES_VERSION,
-                Arrays.hashCode(Binary.encode(event(1))),
-                Arrays.hashCode(Binary.encode(event(seq))),
-                correctedMs);
+        if (firstEventHash == null) {
+            firstEventHash = Arrays.hashCode(Binary.encode(event(1)));
+        }
+        return Objects.hash(RULES_VERSION, firstEventHash, Arrays.hashCode(Binary.encode(event(seq))), correctedMs);
     }
 
     /** Events have whole milliseconds. */
