@@ -41,6 +41,14 @@ class TrueFiguresTest {
     }
 
     @Test
+    void aLimitOnRunningQueriesOrAWeightIsAnEditByItself() throws IOException {
+        write("{name: etl, max_cores: 500}", 3, index -> line(index, index, TRANSFER));
+        assertThat(whatIf("--max-running=etl=1").at("/runs/0/summary/admitted").asInt())
+                .isEqualTo(1);
+        assertThat(onTrace("what-if", "--weight=etl=2")).isZero();
+    }
+
+    @Test
     void withDeadlinesEveryRunIsJudgedOnWhatEndsInTime() throws IOException {
         // Each needs 10 s of the whole site. In the 25 s that they have, two can end. With equal shares, only one does.
         write("{name: etl, default_deadline: 2.5}", 4, index -> line(index, 0, CAN_SLOW + WHOLE_SITE));

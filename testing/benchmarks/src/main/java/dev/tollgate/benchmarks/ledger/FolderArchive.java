@@ -89,6 +89,6 @@ final class FolderArchive {
     }
 
     private LogStanding standing() {
-        return new LogStanding(owner, null, new StampedPosition(new Position(1, 1), 1), mark);
+        return new LogStanding(owner, null, new StampedPosition(new Position(1, 1), 1), mark, Long.MAX_VALUE);
     }
 }

@@ -113,7 +113,7 @@ final class Meter implements Watcher {
     private int bytesOf(LeaderProcess leader, Recipient to, Message message) {
         counts.cpuNanos += THREADS.getCurrentThreadCpuTime();
         Packet.Header header =
-                new Packet.Header(to, config.cells().get(leader.cell()).name() + "-0");
+                new Packet.Header(to, config.cells().get(leader.cell()).name() + "-0", null);
         int bytes = Binary.encode(new Packet(header, new Envelope.Tell(message), true)).length;
         counts.cpuNanos -= THREADS.getCurrentThreadCpuTime();
         return bytes;

@@ -19,7 +19,7 @@ class ExposedBucketsTest {
     @Test
     void aRelayGetsABucketsUrlAsGivenAndTheWholePathOfItsKeys() throws IOException {
         assertThat(read("path: '" + URL + "', credentials_file: keys").at("a"))
-                .containsExactly(new ExposedFolder("d", "a", URL, null, null, null, folder + "/keys"));
+                .containsExactly(new ExposedFolder("d", "a", URL, null, ExposedFolder.ALL_TENANTS, null, folder + "/keys"));
     }
 
     @Test
