@@ -26,13 +26,7 @@ const refresh = poll(look, PERIOD_MS);
 byId("search").addEventListener("submit", (event) => {
   event.preventDefault();
   follow(byId("query-id").value.replace(PASTED_EDGES, ""));
-<<<<<<< HEAD
   byId("query").scrollIntoView({ block: "center" });
-||||||| constructed merge base
-=======
-  // On a phone, an incident's problems fill the screen above the answer.
-  if (byId("query").getBoundingClientRect().top > innerHeight / 2) byId("query").scrollIntoView();
->>>>>>> 55539368
 });
 
 byId("query-id").addEventListener("input", (event) => event.target.value || follow(""));
@@ -98,10 +92,6 @@ function explain(record, asked) {
 }
 
 function explainWait(row) {
-  if (row?.unattended) {
-    const why = "its client has stopped asking, and it is not admitted until that asks again";
-    return html("p", {}, html("b", {}, "Waiting"), ` since ${clock(row.time)}: ${why}.`);
-  }
   if (!row?.reason) return html("p", {}, html("b", {}, "Not decided yet."));
   const { tenant, time, cores, reason, blocked_by: blockers } = row;
   const inTheWay = blockers.length > 0 ? ` In the way: ${blockers.join(", ")}.` : "";
