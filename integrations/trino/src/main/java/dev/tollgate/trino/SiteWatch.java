@@ -428,7 +428,7 @@ final class SiteWatch {
             run.over = true;
             run.overNanos = askedNanos;
         } else if (longListFailed && isPast(run.overNanos, EVENT_WAIT, askedNanos)) {
-            releaseIf(run, askedNanos, () -> coordinator.hasEnded(requireNonNull(run.queryId)), () -> complete(run.id));
+            releaseIf(run, askedNanos, () -> coordinator.hasEnded(requireNonNull(run.queryId)), () -> release(run.id));
         } else if (endedToo && isPast(run.overNanos, EVENT_WAIT, askedNanos)) {
             if (run.endListed) {
                 release(run.id);
