@@ -34,7 +34,6 @@ public record QueryList(List<Row> queries, @Nullable String next, List<String> m
      * @param blockedBy the resources that stood in its way
      * @param finishWithinS its deadline, if it has one. A tenant's default is known only once it is admitted.
      * @param floor null unless it was admitted with a deadline, or as preemptible
-     * @param unattended true if it waits, and its caller has stopped asking. It then has no reason.
      */
     public record Row(
             String id,
@@ -46,12 +45,7 @@ public record QueryList(List<Row> queries, @Nullable String next, List<String> m
             @Nullable String reason,
             List<String> blockedBy,
             @Nullable Double finishWithinS,
-            @Nullable Double floor,
-            @Nullable Boolean unattended) {
-        public Row asUnattended() {
-            return new Row(id, tenant, time, cores, sites, usd, reason, blockedBy, finishWithinS, floor, true);
-        }
-
+            @Nullable Double floor) {
         public static Row of(Query query, @Nullable Decision decision, @Nullable Instant time) {
             if (decision instanceof Decision.Admission admission) {
                 Placement placement = admission.placement();
@@ -70,8 +64,7 @@ public record QueryList(List<Row> queries, @Nullable String next, List<String> m
                         null,
                         List.of(),
                         deadline == null ? null : deadline.finishWithinS(),
-                        placement.paced() ? placement.floor() : null,
-                        null);
+                        placement.paced() ? placement.floor() : null);
             }
             List<String> sites = query.inputs().stream()
                     .flatMap(input -> input.sites().stream())
@@ -90,7 +83,6 @@ public record QueryList(List<Row> queries, @Nullable String next, List<String> m
                                     .map(Decision.Blocker::resource)
                                     .toList(),
                             query.finishWithinS(),
-                            null,
                             null)
                     : new Row(
                             query.id(),
@@ -102,7 +94,6 @@ public record QueryList(List<Row> queries, @Nullable String next, List<String> m
                             null,
                             List.of(),
                             query.finishWithinS(),
-                            null,
                             null);
         }
     }

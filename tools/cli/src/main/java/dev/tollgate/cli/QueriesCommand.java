@@ -142,10 +142,7 @@ final class QueriesCommand extends ClientCommand {
                     pace.speed() == null ? "?" : Wording.speed(pace.speed()),
                     pace.slowedBy()));
         } else {
-            cells.addAll(List.of(
-                    row.unattended() != null ? "its client has stopped asking" : requireNonNullElse(row.reason(), "-"),
-                    String.join(", ", row.blockedBy()),
-                    within));
+            cells.addAll(List.of(requireNonNullElse(row.reason(), "-"), String.join(", ", row.blockedBy()), within));
         }
         return cells;
     }

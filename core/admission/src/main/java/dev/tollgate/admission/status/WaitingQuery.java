@@ -8,13 +8,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A query in a leader's waiting room.
  *
- * @param unattended its caller has stopped asking, so it is not planned, whatever its last refusal was
  * @param arrivedAt in microseconds on the leader's clock, and never the same for two
  * @param held the room that is held for it, by resource name, in millicores or kbit/s
  */
 public record WaitingQuery(
         Query query,
-        boolean unattended,
         long arrivedAt,
         double waitedS,
         Decision.@Nullable Rejection lastRefusal,

@@ -255,7 +255,6 @@ public final class WaitingRoom {
         return attempts().stream()
                 .map(attempt -> new WaitingQuery(
                         attempt.query,
-                        attempt.attendance.isAbsent(time.now()),
                         attempt.arrivedAt,
                         (double) (time.now() - attempt.arrivedAt) / Timeline.SECOND,
                         attempt.whyItWaits(time.now()),

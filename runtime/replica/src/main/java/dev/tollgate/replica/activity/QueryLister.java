@@ -4,7 +4,6 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.status.WaitingQuery;
 import dev.tollgate.ledger.Decided;
-import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Footprint;
 import dev.tollgate.model.QueryList;
@@ -59,14 +58,13 @@ public final class QueryLister {
         for (WaitingQuery waiting : line) {
             long position = originMicros + waiting.arrivedAt();
             Instant since = now.minusMillis(Math.round(1000 * waiting.waitedS()));
-            Decision refusal = waiting.unattended() ? null : waiting.lastRefusal();
             if ((request.after() == null || position > request.after())
-                    && request.filter().matches(waiting.query(), refusal, since)) {
+                    && request.filter().matches(waiting.query(), waiting.lastRefusal(), since)) {
                 if (items.size() == request.limit()) {
                     return new Answer.Listed(items, items.get(items.size() - 1).position());
                 }
-                QueryList.Row row = QueryList.Row.of(waiting.query(), refusal, since);
-                items.add(new Answer.Listed.Item(position, waiting.unattended() ? row.asUnattended() : row));
+                items.add(new Answer.Listed.Item(
+                        position, QueryList.Row.of(waiting.query(), waiting.lastRefusal(), since)));
             }
         }
         return new Answer.Listed(items, null);

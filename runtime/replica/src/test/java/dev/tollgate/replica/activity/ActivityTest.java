@@ -285,15 +285,13 @@ class ActivityTest {
     @Test
     void pagesOfTheLineSkipNobodyAsItMoves() {
         List<WaitingQuery> line = IntStream.range(0, 5)
-                .mapToObj(place ->
-                        new WaitingQuery(Samples.query("q" + place), place == 3, place, 9 - place, null, Map.of()))
+                .mapToObj(place -> new WaitingQuery(Samples.query("q" + place), place, 9 - place, null, Map.of()))
                 .toList();
         QueryFilter all = new QueryFilter(State.WAITING, "", null, null, null, null, null);
         Answer.Listed first = QueryLister.waiting(line, Instant.EPOCH, 100, new Request.ListQueries(all, null, 2));
         Answer.Listed second = QueryLister.waiting(
                 line.subList(2, 5), Instant.EPOCH, 100, new Request.ListQueries(all, first.next(), 3));
         assertThat(second.items()).extracting(item -> item.row().id()).containsExactly("q2", "q3", "q4");
-        assertThat(second.items()).extracting(item -> item.row().unattended()).containsExactly(null, true, null);
         assertThat(second.next()).isNull();
     }
 }
