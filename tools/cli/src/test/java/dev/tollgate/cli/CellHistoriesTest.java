@@ -40,7 +40,7 @@ class CellHistoriesTest {
         node.start();
         List<Event> read = new ArrayList<>();
         try (TollgateClient client = TollgateClient.connect(ClientOptions.of("http://" + Ports.HOST + ":" + port))) {
-            CellView cell = new CellView("all", EVENTS.size(), true, null, false, 0, 0, 0, 0, List.of());
+            CellView cell = new CellView("all", EVENTS.size(), true, null, false, 0, 0, 0, 0, List.of(), List.of());
             new CellHistories(client, List.of(), new Terminal(new PrintWriter(Writer.nullWriter())))
                     .readBetween(cell, hour(4), hour(8), read::add);
         } finally {

@@ -15,7 +15,7 @@ class OccupancyTest {
 
     private final Occupancy ofFencedCell = new Occupancy(new CapacityView(
             List.of(),
-            List.of(new CapacityView.CellView("all", 0, false, null, true, 0, 0, 0, 0, List.of())),
+            List.of(new CapacityView.CellView("all", 0, false, null, true, 0, 0, 0, 0, List.of(), List.of())),
             List.of()));
 
     @Test

@@ -128,7 +128,7 @@ class DeployedWorkersTest {
 
         try (Driver driver = new Driver(Floor.in(kit, null), 0)) {
             CompletableFuture<?> work =
-                    driver.run(Chain.query(10, 25, 1), Chain.PLACEMENT, () -> Duration.ofSeconds(60), () -> false);
+                    driver.run(Chain.query(10, 25, 1), Grant.atFullSpeed(Chain.PLACEMENT, () -> Duration.ofSeconds(60)));
             letStreamsMove(driver);
             Files.writeString(kit.resolve("authority.key"), next.key());
             List<Seat> seats = seatWorkers(kit);
@@ -152,7 +152,7 @@ class DeployedWorkersTest {
         List<Path> files = startCounted(kit);
         try (Driver driver = new Driver(Floor.in(kit, null), 0)) {
             CompletableFuture<?> work =
-                    driver.run(Chain.query(10, 600, 1), Chain.PLACEMENT, () -> Duration.ofHours(1), () -> false);
+                    driver.run(Chain.query(10, 600, 1), Grant.atFullSpeed(Chain.PLACEMENT, () -> Duration.ofHours(1)));
             letStreamsMove(driver);
             for (int index = 0; index < files.size(); index++) {
                 if (files.get(index).getFileName().toString().startsWith("a-")) {
@@ -170,7 +170,7 @@ class DeployedWorkersTest {
         List<Path> files = startCounted(kit);
         try (Driver driver = new Driver(Floor.in(kit, null), 0)) {
             CompletableFuture<?> work =
-                    driver.run(Chain.query(10, 600, 600), Chain.PLACEMENT, () -> Duration.ofHours(1), () -> false);
+                    driver.run(Chain.query(10, 600, 600), Grant.atFullSpeed(Chain.PLACEMENT, () -> Duration.ofHours(1)));
             for (int index = 0; index < files.size(); index++) {
                 workers.get(index).close();
                 workers.set(index, Worker.start(files.get(index)));
@@ -189,7 +189,7 @@ class DeployedWorkersTest {
 
     /** Running streams have moved some bytes once a later query on the same route has finished. */
     private static void letStreamsMove(Driver driver) {
-        driver.run(Chain.query(1, 3, 0.1), Chain.PLACEMENT, () -> Duration.ofSeconds(60), () -> false)
+        driver.run(Chain.query(1, 3, 0.1), Grant.atFullSpeed(Chain.PLACEMENT, () -> Duration.ofSeconds(60)))
                 .join();
     }
 
