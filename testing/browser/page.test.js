@@ -556,7 +556,16 @@ test("an incident's refusals are counted by tenant, and the tenants' rows keep t
 });
 
 test("on a phone, Find brings its answer into view, and names a client that has stopped asking", async () => {
-  const row = { id: "q", tenant: "t", time: new Date(), cores: 1, sites: [], blocked_by: [], usd: 0, reason: "not_asked" };
+  const row = {
+    id: "q",
+    tenant: "t",
+    time: new Date(),
+    cores: 1,
+    sites: [],
+    blocked_by: [],
+    usd: 0,
+    reason: "not_asked",
+  };
   const routes = { "/v1/queries?*": { queries: [row], missing_cells: [] }, "/v1/queries/q?*": { decision: "pending" } };
   const opened = await openMadeUp(TOPOLOGY, { viewport: { width: 390, height: 400 } }, routes);
   await opened.locator("#totals > *").first().waitFor();
