@@ -38,6 +38,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The real replica, with its log on disk, as a node uses it. */
@@ -137,10 +138,12 @@ public final class DurableReplica implements LocalReplica {
             EarlierGenerations earlier = replica.earlierGenerations();
             UsageIndex.Events events = (after, limit) -> earlier.events(history, after, limit);
             Path folder = dataDir.resolve("usage-" + history.generation());
+            Supplier<List<DateCorrection>> corrections = () -> earlier.dateCorrections(history);
             return new Restored(
                     events,
+                    corrections,
                     new UsageIndex(
-                            folder, events, id -> earlier.admission(history, id), List::of, UsageIndex.BLOCK_SIZE));
+                            folder, events, id -> earlier.admission(history, id), corrections, UsageIndex.BLOCK_SIZE));
         });
     }
 
@@ -232,7 +235,13 @@ public final class DurableReplica implements LocalReplica {
         restored.values().forEach(history -> history.sums.close());
     }
 
-    private record Restored(UsageIndex.Events history, UsageIndex sums) implements HistoryReader {
+    private record Restored(UsageIndex.Events history, Supplier<List<DateCorrection>> corrections, UsageIndex sums)
+            implements HistoryReader {
+        @Override
+        public List<DateCorrection> dateCorrections() {
+            return corrections.get();
+        }
+
         @Override
         public List<Event> events(long after, int limit) {
             return history.read(after, limit);

@@ -2,23 +2,24 @@ package dev.tollgate.replica.archive;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import dev.tollgate.transport.Errors;
 import dev.tollgate.ledger.ArchiveException;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.model.ArchivedCell;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.store.CellArchive;
 import dev.tollgate.replica.store.RestoredHistory;
 import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.Errors;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -39,6 +40,7 @@ public final class EarlierGenerations implements Closeable {
     private final @Nullable String clusterId;
     private final Path folder;
     private final Map<ArchivedCell, RestoredHistory> histories = new ConcurrentHashMap<>();
+    private final Map<ArchivedCell, List<DateCorrection>> corrections = new ConcurrentHashMap<>();
     private final Map<ArchivedCell, Future<?>> indexing = new ConcurrentHashMap<>();
     private final ExecutorService indexer = Executors.newSingleThreadExecutor(Threads.named("restored-index"));
 
@@ -52,6 +54,16 @@ public final class EarlierGenerations implements Closeable {
     public List<Event> events(ArchivedCell of, long after, int limit) {
         try {
             return open(of).events(after, limit);
+        } catch (IOException fault) {
+            throw unreadable(of, fault);
+        }
+    }
+
+    /** That generation's own. Those of its heir are about other events of the same numbers. */
+    public List<DateCorrection> dateCorrections(ArchivedCell of) {
+        try {
+            open(of);
+            return requireNonNull(corrections.get(of));
         } catch (IOException fault) {
             throw unreadable(of, fault);
         }
@@ -129,6 +141,7 @@ public final class EarlierGenerations implements Closeable {
                     .findAny()
                     .orElseThrow(() -> new IOException("the store has no generation " + of.generation()));
             CellArchive archive = new CellArchive(store, latest.prefix(), latest.owner(), of.branch());
+            corrections.put(of, new RestoreNotes(store).dateCorrections(archive));
             histories.put(of, new RestoredHistory(archive, of.lastSeq(), folder.resolve(of.generation())));
         }
         return requireNonNull(histories.get(of));

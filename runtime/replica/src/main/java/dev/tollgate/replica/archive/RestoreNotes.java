@@ -3,6 +3,7 @@ package dev.tollgate.replica.archive;
 import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.objects.ObjectStore;
@@ -12,8 +13,11 @@ import dev.tollgate.replica.store.CellArchive;
 import dev.tollgate.replica.store.DamagedFileException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -21,6 +25,7 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * GENERATION/BRANCH/configs/VERSION-FENCES.json   the cluster's configuration, of which no cell may be left to give a copy
+ * GENERATION/BRANCH/dates/COUNT.json             the corrections of its events' dates, which no event holds
  * GENERATION/closed                               written by a restore. The old generation fences itself on seeing it.
  * GENERATION/heirs/CELL                           written by a restore before it adds that cell
  * </pre>
@@ -29,8 +34,10 @@ public final class RestoreNotes {
     private static final String CLOSED = "closed";
     private static final String HEIRS = "heirs/";
 
+    private record Dates(List<DateCorrection> corrections) {}
+
     private final ObjectStore store;
-    private String savedKey = "";
+    private final Set<String> savedKeys = new HashSet<>();
     private volatile boolean closed;
 
     public RestoreNotes(ObjectStore store) {
@@ -45,6 +52,23 @@ public final class RestoreNotes {
             throw new DamagedFileException(folder, "it is empty");
         }
         return Json.parseReply(store.read(saved.get(saved.size() - 1)), TopologyView.class);
+    }
+
+    /** The latest that the generation has uploaded. */
+    public List<DateCorrection> dateCorrections(CellArchive archive) throws IOException {
+        List<ObjectInfo> saved = store.listAll(dates(archive));
+        return saved.isEmpty()
+                ? List.of()
+                : Json.parseReply(store.read(saved.get(saved.size() - 1)), Dates.class)
+                        .corrections();
+    }
+
+    /** They only grow in number, so a deposed leader's late upload does not come last in a listing. */
+    public void saveDateCorrections(CellArchive archive, List<DateCorrection> corrections) throws IOException {
+        if (!corrections.isEmpty()) {
+            String key = dates(archive) + String.format(Locale.ROOT, "%08d.json", corrections.size());
+            saveOnce(archive, key, () -> new Dates(corrections));
+        }
     }
 
     public void close(CellArchive archive) throws IOException {
@@ -90,12 +114,21 @@ public final class RestoreNotes {
                 .toList();
         String key = configs(archive.prefix(), archive.branch())
                 + String.format(Locale.ROOT, "%016d-%04d.json", config.version(), fenced.size());
-        if (!key.equals(savedKey)) {
+        saveOnce(archive, key, () -> TopologyView.of(config, false, fenced));
+        saveDateCorrections(archive, ledger.dateCorrections());
+    }
+
+    private void saveOnce(CellArchive archive, String key, Supplier<Object> note) throws IOException {
+        if (!savedKeys.contains(key)) {
             archive.requireOwnStore();
-            putOnce(key, Json.bytes(TopologyView.of(config, false, fenced)));
+            putOnce(key, Json.bytes(note.get()));
             archive.requireInOwnStore(store.head(key));
-            savedKey = key;
+            savedKeys.add(key);
         }
+    }
+
+    private static String dates(CellArchive archive) {
+        return archive.prefix() + archive.branch() + "/dates/";
     }
 
     private static String configs(String prefix, long branch) {

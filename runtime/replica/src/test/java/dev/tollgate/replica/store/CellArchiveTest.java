@@ -4,17 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.ledger.ArchiveException;
 import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.model.ArchivedCell;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
+import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.TestCell;
 import dev.tollgate.replica.archive.EarlierGenerations;
+import dev.tollgate.replica.archive.RestoreNotes;
 import dev.tollgate.replica.archive.WholeHistory;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -31,6 +31,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CellArchiveTest {
     @TempDir
@@ -120,6 +122,20 @@ class CellArchiveTest {
             TestCell.awaitTrue(() -> catchThrowable(() -> earlier.find(kept, "new")) == null);
             assertThat(earlier.find(kept, "new")).isNull();
             assertThat(earlier.find(kept, "q201")).isEqualTo(history.find("q201"));
+        }
+    }
+
+    @Test
+    void aRestoredHistoryKeepsTheCorrectionsOfItsDatesWhateverADeposedLeaderUploads() throws IOException {
+        settle(5);
+        uploadAll(leader(1, 0));
+        List<DateCorrection> both = List.of(new DateCorrection(1, 3, 86_400_000), new DateCorrection(5, 7, -9));
+        new RestoreNotes(store).saveDateCorrections(archive(0), both);
+        new RestoreNotes(store).saveDateCorrections(archive(0), both.subList(0, 1));
+
+        try (EarlierGenerations earlier = new EarlierGenerations(store, "id", root.resolve("cache"))) {
+            assertThat(earlier.dateCorrections(ArchivedCell.of("eu", Histories.OWNER.generation(), 0, lastSeq)))
+                    .isEqualTo(both);
         }
     }
 
@@ -509,7 +525,8 @@ class CellArchiveTest {
     }
 
     private LogStanding standing(long term) {
-        return new LogStanding(Histories.OWNER, "id", new StampedPosition(new Position(term, lastSeq), -term), logged, agreedSeq);
+        return new LogStanding(
+                Histories.OWNER, "id", new StampedPosition(new Position(term, lastSeq), -term), logged, agreedSeq);
     }
 
     private CellArchive archive(long branch) {
