@@ -56,6 +56,7 @@ class LateInputsTest implements Outbox {
     private final List<Message.Probe> probes = new ArrayList<>();
     private final Deque<Runnable> lookUps = new ArrayDeque<>();
     private boolean defersLookUps;
+    private Message.Sent figuresAreNewerThan;
     private long now;
 
     @Override
@@ -131,7 +132,11 @@ class LateInputsTest implements Outbox {
         for (int place = 0; place < 40; place++) {
             send(new Request.Submit(Query.of("q" + place + "@s1", 10, List.of(Input.of(List.of("s0"), 1, 0.001))), 10_000));
         }
-        pass(TimeoutPolicy.LONGEST_NEWS_WAIT + 1000);
+        now += TimeoutPolicy.LONGEST_NEWS_WAIT + 1000;
+        figuresAreNewerThan = new Message.Sent(1, 0);
+        hearOfUse(10_000);
+        pass(1);
+        figuresAreNewerThan = new Message.Sent(1, now);
         hearOfUse(0);
         settle();
 
@@ -409,7 +414,7 @@ class LateInputsTest implements Outbox {
         TermRequest asked = new TermRequest(1, now, 0, 1, 0, List.of(), null);
         Message.Grant grant = new Message.Grant(asked, 0, 0, null);
         Message.Offer offer =
-                new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, null, null, grant, null, null, null, null);
+                new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, null, null, grant, null, null, figuresAreNewerThan, null);
         Message.Demand demand =
                 new Message.Demand(new long[] {returned}, new long[1], new boolean[1], null, null, null, null, null);
         long version = config == null ? 1 : config.version();

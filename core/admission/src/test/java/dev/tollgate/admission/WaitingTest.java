@@ -105,6 +105,20 @@ class WaitingTest {
     }
 
     @Test
+    void aQueryWaitsToSaveMoneyForItsParentsGuarantee() {
+        cell = cell(
+                100,
+                guarantee("owner", 80),
+                TenantLimit.named("team").parent("owner").build());
+        submit(0, query("owner", "owner", 75, 20));
+        Input movable = new Input("", List.of("a"), 20, 50, 0, true, null, null);
+        submit(1, Query.of("q", 60, List.of(movable)).withTenant("team").withMaxWaitS(6000));
+        cell.runUntil(70);
+
+        assertThat(startOf("q")).isBetween(20.0, 21.0);
+    }
+
+    @Test
     void heldRoomLeavesAGuaranteeToItsOwner() {
         cell = cell(120, guarantee("owner", 20));
         submit(0, query("half", "x", 50, 100));

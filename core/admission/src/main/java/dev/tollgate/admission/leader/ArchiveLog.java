@@ -21,12 +21,16 @@ final class ArchiveLog {
         parts.at(Parts.Moment.SWEEP, this::logUploads);
     }
 
-    /** It waits until this leader has had the outcomes of those events. Until then it may still try to decide their IDs. */
+    /**
+     * It waits until this leader has had the outcomes of those events. Until then it may still try to decide their IDs. It
+     * waits for {@link OldEvents} too, since the ledger refuses a mark while every replica must still read them.
+     */
     private void logUploads() {
         ArchiveMark mark = context.outbox().uploaded();
         if (mark != null
                 && mark.lastSeq() > proposedSeq
                 && mark.lastSeq() <= context.states().ledger().lastSeq()
+                && context.states().ledger().progress().undigestedEvents() == 0
                 && context.states().estate().has(Capability.ARCHIVE)) {
             proposedSeq = mark.lastSeq();
             context.proposals().add(new Entry.Archived(mark), outcome -> {});

@@ -8,7 +8,6 @@ import dev.tollgate.admission.state.Pins;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
-import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.model.Query;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -61,12 +60,13 @@ final class EarlyPins {
     /** The booking waits for its pins, but never so long that it could fail for want of them. */
     void require(Booking booking, long timeToSecure) {
         Query query = booking.attempt.query;
-        long lengthMs = lengthMsOf(booking);
+        long lengthMs = (long) (query.leaseS() * 1000);
         // A replacement's booking leaves out the room that it takes over.
         if (!Pins.mayBeNeededFor(lengthMs) || query.replaces() != null) {
             return;
         }
-        List<BorrowedLoan> used = thatPin(booking);
+        // Only a resource that has moved can need a former lender's pin too, and no new query is planned on its old index.
+        List<BorrowedLoan> used = loans.behind(booking.claims);
         long endsAt = time.now() + (LEAD_MS + lengthMs) * Timeline.MILLISECOND;
         if (used.stream().allMatch(loan -> loan.termEndsAt() >= endsAt)
                 || used.stream().anyMatch(BorrowedLoan::ownerIsSilent)) {
@@ -92,7 +92,7 @@ final class EarlyPins {
         String id = booking.attempt.query.id();
         if (request != null
                 && request.granted()
-                && request.loans.equals(thatPin(booking))
+                && request.loans.equals(loans.behind(booking.claims))
                 && booking.isPlannedUnder(context.states().estateAhead())
                 && context.leases().find(id) == null) {
             context.proposals().add(new Entry.Pin(id, request.endMs), outcome -> {});
@@ -110,18 +110,6 @@ final class EarlyPins {
                 context.leases().pins().noteEnded(booking.claims);
             }
         }
-    }
-
-    /** The same owners as {@code Promises} would ask, since a logged pin says that they all have granted it. */
-    private List<BorrowedLoan> thatPin(Booking booking) {
-        long lengthMs = lengthMsOf(booking);
-        long deadlineMs = context.states().ledger().clockMs() + lengthMs;
-        return loans.thatPin(new HeldLease(
-                booking.admission.id(), booking.claims, lengthMs, deadlineMs, 0, false, null, null, null, null, null));
-    }
-
-    private static long lengthMsOf(Booking booking) {
-        return (long) (booking.attempt.query.leaseS() * 1000);
     }
 
     private void stopWaiting(Request request) {

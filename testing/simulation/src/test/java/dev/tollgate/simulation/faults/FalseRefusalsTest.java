@@ -166,6 +166,40 @@ class FalseRefusalsTest {
         assertThat(regions.reasonFor(regions.pinned(NA, "na1", 5))).isEqualTo(Reasons.UNREACHABLE);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"max_cores", "max_running", "guaranteed_cores"})
+    void whatASiblingReleasedOfItsParentsLimitWhileCutOffIsNotCalledUsed(String limit) {
+        TenantLimit parent = switch (limit) {
+            case "max_cores" -> TenantLimit.named("dept").maxCores(320.0).build();
+            case "max_running" -> TenantLimit.named("dept").maxRunning(1).build();
+            default -> Regions.guaranteed("dept", "na1", 320);
+        };
+        Regions regions = new Regions(
+                parent,
+                TenantLimit.named("one").parent("dept").build(),
+                TenantLimit.named("two").parent("dept").build());
+        regions.move(NA, List.of(), limit.equals("guaranteed_cores") ? List.of() : List.of("dept"), null);
+        String held = regions.admit(regions.pinned(EU, "na1", 320).withTenant("one"));
+        regions.cutOff(EU);
+        regions.complete(held);
+        regions.stage.runFor(10);
+
+        assertThat(regions.reasonFor(regions.pinned(NA, "na1", 320).withTenant("two")))
+                .isEqualTo(Reasons.UNREACHABLE);
+    }
+
+    @Test
+    void spareThatACellReleasedWhileCutOffIsNotCalledTaken() {
+        Regions regions = new Regions();
+        String held = regions.admit(regions.pinned(EU, "na1", 320));
+        regions.cutOff(EU);
+        regions.complete(held);
+        regions.stage.runFor(10);
+
+        Query rigid = regions.pinned(NA, "na1", 320).withPreemptible(true).withCanSlow(false);
+        assertThat(regions.reasonFor(rigid)).isEqualTo(Reasons.UNREACHABLE);
+    }
+
     private static Regions withRoundTrips(int betweenContinentsMs) {
         return new Regions(ThreeContinents.TOPOLOGY.links().stream()
                 .map(link -> link.rttMs() < 50 ? link : new Link(link.a(), link.b(), 10, 0.05, betweenContinentsMs))

@@ -1,0 +1,60 @@
+package dev.tollgate.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.ledger.ArchiveMark;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Holder;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The leader's part in leaving settled IDs to the archive. */
+class ArchivedIdsTest {
+    private static final Topology TOPOLOGY = new Topology(List.of(new Site("a", "r", 1, 100)), List.of());
+
+    /** A new leader only takes a holder's submit back, if the ID is undecided. */
+    @Test
+    void aHolderThatCancelsAnArchivedIdIsToldItsRecord() {
+        OneCell cell = new OneCell(TOPOLOGY, FirstCopyPricing.POLICY);
+        cell.submit(0, Holder.named(query("job"), "a"), 1);
+        cell.runUntil(3);
+        cell.archived.add("job");
+        cell.elect();
+
+        List<Answer> answers = new ArrayList<>();
+        cell.leader.request(new Request.Cancel("job", "a"), answers::add, cell.now());
+        cell.runUntil(4);
+
+        assertThat(answers).containsExactly(new Answer.Recorded(cell.history.find("job").record()));
+    }
+
+    @Test
+    void anUploadIsLoggedOnceTheEventsOfAnEarlierReleaseAreDigested() {
+        OneCell cell = new OneCell(
+                ClusterConfig.found(TOPOLOGY).foundedAt(FeatureLevel.THREE),
+                FirstCopyPricing.POLICY,
+                LeaseMemory.UNBOUNDED);
+        for (int place = 0; place < 1000; place++) {
+            cell.submit(place / 1000.0, query("q" + place), 0);
+        }
+        cell.runUntil(3);
+        cell.uploaded = new ArchiveMark(0, 1000);
+
+        cell.leader.request(new Request.RaiseFeatureLevel(FeatureLevel.FIVE), unheard -> {}, cell.now());
+        cell.runUntil(3.2);
+        assertThat(cell.ledger().progress().undigestedEvents()).isPositive();
+        assertThat(cell.ledger().progress().archived()).isNull();
+        cell.runUntil(6);
+        assertThat(cell.ledger().progress().archived()).isEqualTo(cell.uploaded);
+    }
+
+    private static Query query(String id) {
+        return Query.of(id, 1, List.of(Input.of(List.of("a"), 0, 1)));
+    }
+}
