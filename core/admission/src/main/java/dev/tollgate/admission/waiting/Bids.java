@@ -25,7 +25,7 @@ final class Bids {
      * @param needs of what it will take, the resources that it has lacked
      * @param costs by resource, what its hold was taken to cost
      */
-    private record Wish(Claims needs, long start, Map<Integer, Double> costs) {}
+    private record Wish(Claims needs, long countsFrom, long start, Map<Integer, Double> costs) {}
 
     private final ResourceStates states;
     private final Timeline time;
@@ -77,11 +77,18 @@ final class Bids {
             // Queries that end by the start may use the room. If that could move it on, they would put it off for ever.
             place(
                     attempt,
-                    new Wish(needs, old != null && old.start > time.now() ? Math.min(old.start, start) : start, costs),
+                    old != null && old.start > time.now() && old.start < start
+                            ? new Wish(needs, old.countsFrom, old.start, costs)
+                            : new Wish(needs, countsFrom(start), start, costs),
                     had);
         } else {
             withdraw(attempt);
         }
+    }
+
+    /** The planned end of the most overdue query that is expected to end by the start, with a margin for messages' trips. */
+    private long countsFrom(long start) {
+        return 2 * time.now() - start - WaitingRules.TICK;
     }
 
     void withdraw(Attempt attempt) {
@@ -116,7 +123,7 @@ final class Bids {
                 withdraw(lesser);
             }
             long amount = wish.needs.amountOf(resource);
-            holds.setOwnBid(state, amount == 0 ? null : new Holds.OwnBid(attempt, amount, wish.start));
+            holds.setOwnBid(state, amount == 0 ? null : new Holds.OwnBid(attempt, amount, wish.countsFrom, wish.start));
         }
     }
 

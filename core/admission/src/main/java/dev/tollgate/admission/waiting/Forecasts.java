@@ -121,7 +121,7 @@ final class Forecasts {
             lacking -= end.amount();
             value += end.value();
             if (lacking <= 1) {
-                return new Forecast(Math.max(time.now(), end.at()), weight * value);
+                return new Forecast(end.expectedAt(time.now()), weight * value);
             }
         }
         return new Forecast(Timeline.NEVER, weight * value);
@@ -135,23 +135,26 @@ final class Forecasts {
                 ends.addAll(statement.ends());
             }
         }
-        ends.sort(Comparator.comparingLong(End::at));
+        ends.sort(Comparator.comparingLong(end -> end.expectedAt(time.now())));
         return ends;
     }
 
-    /** What those same ends free by then. A stated time moves with each message's trip, so it may be a little later. */
-    long releasedBut(int cell, ResourceState state, long by) {
+    /** Of those same ends, what the bid counts on. A stated time moves with each message's trip, so it may be a little later. */
+    long releasedBut(int cell, ResourceState state, Message.Bid bid) {
+        if (bid.countsFrom() > bid.start()) {
+            return 0;
+        }
         long released = 0;
         long stated = 0;
         for (Statement statement : statements.about(state)) {
-            stated += statement.endingBetween(Timeline.LONG_AGO, Timeline.NEVER);
-            if (statement.cell() != cell && by > time.now()) {
-                released += statement.endingBetween(Timeline.LONG_AGO, by + WaitingRules.GRAIN);
+            stated += statement.total();
+            if (statement.cell() != cell) {
+                released += statement.plannedToEndBetween(bid.countsFrom(), bid.start() + WaitingRules.GRAIN);
             }
         }
         // A booking's end is stated before its loan is made. Until then it takes no room here, and so will free none.
         long unlent = Math.max(0, stated - state.usedByOthers());
-        return running.releasedBy(state, by) + Math.max(0, released - unlent);
+        return running.plannedToEndBetween(state, bid.countsFrom(), bid.start()) + Math.max(0, released - unlent);
     }
 
     /** The room without all that is not known to be in use then. Money does not come back. */
@@ -160,7 +163,7 @@ final class Forecasts {
             long released = state.resource().isBudget() ? 0 : state.used();
             released -= released == 0 ? 0 : running.stillUsedAt(state, at);
             for (Statement statement : statements.about(state)) {
-                released -= statement.endingBetween(at, Timeline.NEVER);
+                released -= statement.stillUsedAt(at, time.now());
             }
             return Math.max(0, released);
         });

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * Loans and the ledger know nothing of it, so a lost or late message can only cost time.
  */
 final class Holds {
-    record OwnBid(Attempt bidder, long amount, long start) {}
+    record OwnBid(Attempt bidder, long amount, long countsFrom, long start) {}
 
     private static final class Hold {
         Bid bid;
@@ -85,7 +85,7 @@ final class Holds {
         return own == null ? null : own.bidder;
     }
 
-    /** Once its query is booked, it bids only for what loans have yet to bring. */
+    /** Once its query is booked, it bids only for what loans have yet to bring, and counts on no end. */
     @Nullable
     Bid ownBid(ResourceState state) {
         OwnBid own = ownBids.get(state.index);
@@ -105,6 +105,7 @@ final class Holds {
                         bidder.cores,
                         allowanceOf(bidder),
                         amount,
+                        bidder.booking == null ? own.countsFrom : bidder.waitsUntil,
                         bidder.booking == null ? own.start : bidder.arrivedAt,
                         bidder.waitsUntil);
     }
@@ -141,7 +142,7 @@ final class Holds {
             if (bidder != null && isFor(hold, bidder)) {
                 charge(bidder, hold, state);
             }
-            wanted = isOver(hold, state) ? 0 : bid.amount() - releasedBy(state, bid.start());
+            wanted = isOver(hold, state) ? 0 : bid.amount() - countedOn(state, bid);
         }
         long held = Math.max(0, Math.min(wanted, state.unreserved()));
         if (held != state.held()) {
@@ -190,8 +191,8 @@ final class Holds {
     }
 
     /** The owner has already taken the other cells' ends off what it tells a borrower. */
-    private long releasedBy(ResourceState state, long start) {
-        return forecasts.releasedBut(state.resource().owner(), state, start);
+    private long countedOn(ResourceState state, Bid bid) {
+        return forecasts.releasedBut(state.resource().owner(), state, bid);
     }
 
     /** The holder's own cell knows first that it has been booked, or has left. */

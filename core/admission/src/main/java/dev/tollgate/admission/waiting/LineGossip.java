@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The waiting line's part of the gossip. It says nothing of a resource unless a waiting query has asked about it. */
@@ -94,7 +95,7 @@ final class LineGossip implements WaitingNews {
         return new Awaited(
                 asks,
                 isAsked && (!state.owned || forecasts.isStated(state)) ? endsFor(cell, state) : null,
-                bid != null && state.owned ? bid.less(forecasts.releasedBut(cell, state, bid.start())) : bid,
+                bid != null && state.owned ? bid.less(forecasts.releasedBut(cell, state, bid)) : bid,
                 holds.loss(state),
                 uses);
     }
@@ -108,13 +109,23 @@ final class LineGossip implements WaitingNews {
         return answered.computeIfAbsent(new Question(cell, state.index, use), question -> stepsFor(cell, state));
     }
 
-    /** Ends that are about equally far off are told as one, at the last of them, so the list is short however much runs. */
+    /** Overdue queries are summed apart, since their expected ends keep moving. */
     private List<End> stepsFor(int cell, ResourceState state) {
+        Map<Boolean, List<End>> byOverdue = forecasts.endsBut(cell, state, Long.MAX_VALUE).stream()
+                .collect(Collectors.partitioningBy(end -> end.at() < time.now()));
+        List<End> steps = stepsOf(byOverdue.getOrDefault(false, List.of()));
+        steps.addAll(stepsOf(byOverdue.getOrDefault(true, List.of())));
+        return steps;
+    }
+
+    /** Ends that are about equally far off are told as one, at the last of them, so the list is short however much runs. */
+    private List<End> stepsOf(List<End> earliestFirst) {
         List<End> steps = new ArrayList<>();
         long stepEnds = Timeline.LONG_AGO;
-        for (End end : forecasts.endsBut(cell, state, Long.MAX_VALUE)) {
-            if (end.at() > stepEnds) {
-                stepEnds = end.at() + Math.max(WaitingRules.GRAIN, (end.at() - time.now()) / WaitingRules.STEP_PARTS);
+        for (End end : earliestFirst) {
+            long at = end.expectedAt(time.now());
+            if (at > stepEnds) {
+                stepEnds = at + Math.max(WaitingRules.GRAIN, (at - time.now()) / WaitingRules.STEP_PARTS);
                 steps.add(end);
             } else {
                 End step = steps.remove(steps.size() - 1);

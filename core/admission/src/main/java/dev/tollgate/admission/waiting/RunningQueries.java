@@ -160,7 +160,7 @@ final class RunningQueries {
         for (Collection<Slot> slots : endingAfter(state, time.now())) {
             long freed = 0;
             for (Slot slot : slots) {
-                ends.add(new End(endOf(slot), slot.amount, slot.value));
+                ends.add(new End(slot.plannedEnd, slot.amount, slot.value));
                 freed += slot.amount;
                 if (freed >= enough) {
                     break;
@@ -180,13 +180,8 @@ final class RunningQueries {
         return next != null && endOf(next) <= by && next.amount / next.queries >= amount;
     }
 
-    long releasedBy(ResourceState state, long at) {
-        return at < time.now()
-                ? 0
-                : sum(useOf(state.index)
-                        .byEnd
-                        .subMap(2 * time.now() - at, true, at, true)
-                        .values());
+    long plannedToEndBetween(ResourceState state, long from, long to) {
+        return sum(useOf(state.index).byEnd.subMap(from, true, to, true).values());
     }
 
     long stillUsedAt(ResourceState state, long at) {

@@ -25,13 +25,20 @@ final class Statements {
                     : said.ends().stream().map(end -> end.later(offset)).toList();
         }
 
-        /** How much ends after the first time, and by the second. */
-        long endingBetween(long after, long by) {
+        long plannedToEndBetween(long from, long to) {
             long amount = 0;
             for (Message.End end : said.ends() == null ? List.<Message.End>of() : said.ends()) {
-                amount += end.at() + offset > after && end.at() + offset <= by ? end.amount() : 0;
+                amount += end.at() + offset >= from && end.at() + offset <= to ? end.amount() : 0;
             }
             return amount;
+        }
+
+        long total() {
+            return plannedToEndBetween(Long.MIN_VALUE, Long.MAX_VALUE);
+        }
+
+        long stillUsedAt(long at, long now) {
+            return total() - plannedToEndBetween(2 * now - at, at);
         }
     }
 

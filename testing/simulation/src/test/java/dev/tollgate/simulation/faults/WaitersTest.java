@@ -9,9 +9,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -21,15 +19,18 @@ class WaitersTest {
     private final Regions regions = new Regions();
 
     /** Of 320 cores, 160 are in use and 256 are waited for, so only 96 need be held. */
-    @Test
-    @KnownBug("NEW2496")
-    void noMoreRoomIsHeldOnceTheRunningQueryIsOverdue() {
-        regions.admit(regions.pinned(NA, "ap1", 160).withValue(100).withLeaseS(120));
-        regions.stage.submit(regions.pinned(NA, "ap1", 256).withValue(1e4).withMaxWaitS(50));
+    @ParameterizedTest
+    @CsvSource({"0, 0, 0", "2, 2, 2", "2, 0, 0", "0, 2, 2", "0, 1, 2", "0, 0, 1", "1, 0, 0"})
+    void noMoreRoomIsHeldOnceTheRunningQueryIsOverdue(int runsFor, int waitsAt, int comesAt) {
+        regions.admit(regions.pinned(runsFor, "ap1", 160).withValue(100).withLeaseS(120));
+        regions.stage.submit(regions.pinned(waitsAt, "ap1", 256).withValue(1e4).withMaxWaitS(50));
         regions.stage.runFor(17);
 
-        assertThat(regions.reasonFor(regions.pinned(NA, "ap1", 30).withValue(5e3)))
+        assertThat(regions.reasonFor(regions.pinned(comesAt, "ap1", 30).withValue(5e3)))
                 .isEqualTo("admitted");
+        assertThat(regions.reasonFor(regions.pinned(comesAt, "ap1", 100).withValue(5e3)))
+                .as("on the room that is held")
+                .isEqualTo("no_capacity");
     }
 
     @ParameterizedTest
