@@ -34,6 +34,10 @@ class GuaranteedSpareTest {
         double ofAll;
         double ofGold;
         double ofOthers;
+        /** The longest that others have kept guaranteed cores while gold could have used them. */
+        double longestKeptS;
+
+        private double keptS;
 
         @Override
         public void speedChanged(TraceLine line, double speed, double atS) {
@@ -41,6 +45,8 @@ class GuaranteedSpareTest {
                 ofAll = Math.max(ofAll, usedBy("gold") + usedBy("other"));
                 ofGold = Math.max(ofGold, usedBy("gold"));
                 ofOthers = Math.max(ofOthers, usedBy("other"));
+                keptS = isGoldSlowed() && usedBy("other") > 20.01 ? keptS + atS - lastS : 0;
+                longestKeptS = Math.max(longestKeptS, keptS);
             }
             lastS = atS;
             cores.put(line.query(), speed * line.query().cores());
@@ -52,6 +58,12 @@ class GuaranteedSpareTest {
                 speedChanged(line, 0, atS);
                 cores.remove(line.query());
             }
+        }
+
+        private boolean isGoldSlowed() {
+            return cores.entrySet().stream()
+                    .anyMatch(use -> use.getKey().tenant().equals("gold")
+                            && use.getValue() < 0.99 * use.getKey().cores());
         }
 
         private double usedBy(String tenant) {
@@ -79,7 +91,7 @@ class GuaranteedSpareTest {
 
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3})
-    void othersKeepToTheCommonCoresAndGoldMayUseThoseToo(long seed) {
+    void othersBorrowOnlyWhatGoldLeavesIdleAndGoldMayUseTheCommonCoresToo(long seed) {
         Random random = new Random(seed);
         List<TraceLine> trace = new ArrayList<>();
         for (int atS = 0; atS < 600; atS += 2) {
@@ -89,7 +101,8 @@ class GuaranteedSpareTest {
         Peaks peaks = new Peaks();
         replay(trace, peaks);
 
-        assertThat(peaks.ofOthers).isBetween(19.0, 20.01);
+        assertThat(peaks.ofOthers).isGreaterThan(21);
+        assertThat(peaks.longestKeptS).as("until spare is next shared out").isLessThanOrEqualTo(0.501);
         assertThat(peaks.ofGold).isGreaterThan(90);
         assertThat(peaks.ofAll).isBetween(99.0, 100.01);
     }
