@@ -2,6 +2,10 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.replica.raft.Consensus;
+import dev.tollgate.ledger.Totals;
+import java.lang.reflect.Method;
+import org.junit.jupiter.params.provider.CsvSource;
 import dev.tollgate.replica.raft.Duty;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.model.QueryRecord;
@@ -22,7 +26,6 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
 import org.apache.ratis.server.DivisionInfo;
 import org.junit.jupiter.api.Test;
@@ -35,10 +38,12 @@ class PartingTest {
     @TempDir
     Path root;
 
-    @Test
-    void theLeaderAppliesARecordAsItWasLoggedAndNotAsItWasProposed() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
-            cell.ask(new Request.Submit(Holder.named(Samples.query("q"), "job-\ufffd"), 10_000));
+    /** Smile and the packed log each put another character in the place of half a surrogate pair. */
+    @ParameterizedTest
+    @CsvSource({"4, job-\ufffd", "5, job-?"})
+    void theLeaderAppliesARecordAsItWasLoggedAndNotAsItWasProposed(int level, String asLogged) throws IOException {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).foundedAt(level).startAll()) {
+            cell.ask(new Request.Submit(Holder.named(Samples.query("q"), asLogged), 10_000));
             cell.ask(new Request.Resume("q", "second", 10_000));
             cell.ask(new Request.Complete("q", null, "job-\ud83d"));
 
@@ -132,8 +137,10 @@ class PartingTest {
         }
     }
 
-    @Test
-    void aPartedFollowerLeavesTheArchiveAloneAndKeepsItsOwnEvents() throws Exception {
+    /** No digest shows a fault that changes events on their way to the disk. Then only the archive's own events tell. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aPartedFollowerLeavesTheArchiveAloneAndKeepsItsOwnEvents(boolean showsInDigest) throws Exception {
         Path store = root.resolve("store");
         try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).archivingIn(store).startAll()) {
             cell.awaitAgreement();
@@ -143,15 +150,23 @@ class PartingTest {
             // Only a request for a checkpoint has this as text, so the follower stays parted.
             String group = DataFolder.existing(cell.folder(parted)).identity().group().toString();
             IntStream.range(0, 3).forEach(other -> cell.proxy(parted, other).ban(group));
-            recordEveryEndingAsCancelled(cell.get(parted));
+            if (showsInDigest) {
+                fillEverySite(cell.get(parted));
+            } else {
+                recordEveryEndingAsCancelled(cell.get(parted));
+            }
 
             List<QueryRecord> settled = new ArrayList<>();
             TestCell.awaitTrue(() -> {
                 settled.addAll(cell.settle("q" + settled.size() + "-", 1));
-                return cell.get((leader + 2) % 3).historySize().archivedIds() >= 50;
+                return cell.get((leader + 2) % 3).historySize().archivedIds() >= 50
+                        && (showsInDigest || cell.get(parted).historySize().archivedIds() >= 100);
             });
 
-            assertThat(cell.get(parted).historySize().archivedIds()).isZero();
+            assertThat(cell.get(parted).historySize().archivedIds() == 0).isEqualTo(showsInDigest);
+            assertThat(((Consensus) Internals.read(cell.get(parted), "consensus")).history().events(0, 1))
+                    .as("the first event on its own disk")
+                    .hasSize(1);
             for (QueryRecord record : settled) {
                 assertThat(cell.ask(new Request.Get(record.id()))).isEqualTo(new Answer.Recorded(record));
             }
@@ -224,7 +239,12 @@ class PartingTest {
     /** The planted difference. From now on, this replica's ledger refuses every admission. */
     private static void fillEverySite(Replica replica) throws Exception {
         synchronized (Internals.division(replica).getStateMachine()) {
-            Arrays.fill((long[]) Internals.read(Internals.read(ledgerOf(replica), "accounts"), "reserved"), 1L << 50);
+            Object reserved = Internals.read(Internals.read(ledgerOf(replica), "accounts"), "reserved");
+            Method set = Totals.class.getDeclaredMethod("set", int.class, long.class);
+            set.setAccessible(true);
+            for (int index = 0; index < (int) Internals.read(reserved, "length"); index++) {
+                set.invoke(reserved, index, 1L << 50);
+            }
         }
     }
 

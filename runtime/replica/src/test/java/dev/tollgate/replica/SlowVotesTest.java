@@ -68,6 +68,7 @@ class SlowVotesTest {
             cell.awaitAgreement();
             cell.decideWithout(List.of(0), "without");
             long term = cell.get(cell.leader()).committed().term();
+            hideSlowness(cell.get(0));
             slowDownSyncs(cell.get(0));
             slowDownVotes(cell.get(0), true);
 
@@ -97,6 +98,16 @@ class SlowVotesTest {
             cell.admit("after", 1);
             cell.assertKeeps(cell.admitted());
         }
+    }
+
+    /** A replica that says it is slow is not handed the lead. One of the last release never says so. */
+    private static void hideSlowness(Replica replica) throws Exception {
+        Object engine = Internals.read(Internals.read(replica, "consensus"), "engine");
+        Object fitness = Internals.read(Internals.read(engine, "participant"), "fitness");
+        Field sensors = Internals.field(fitness, "sensors");
+        Constructor<?> neverSampled = sensors.getType().getDeclaredConstructors()[0];
+        neverSampled.setAccessible(true);
+        sensors.set(fitness, neverSampled.newInstance(null, null));
     }
 
     private static void slowDownSyncs(Replica replica) throws Exception {
