@@ -15,7 +15,7 @@ from .verdict import ROOT, need
 TOLLGATE = ROOT / "bin/tollgate"
 PYTHON_CLIENT = str(ROOT / "clients/python/src")
 LIGHT_JAVA = "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2 -XX:-UsePerfData"
-RELEASES = {"0.2.0": "00a83f6", "0.3.0": "c850545e", "0.4.0": "529ccf88"}
+RELEASES = {"0.2.0": "00a83f6", "0.3.0": "c850545e", "0.4.0": "529ccf88", "0.5.0": "9e0cba91"}
 
 
 def release(version: str) -> Path:

@@ -31,7 +31,7 @@ record Uploads(ObjectStore store, CellArchive archive, Path scratch) {
             long differing = firstSeq > lastSeq || other.file().equals(file) ? 0 : firstDifference(segment, other, firstSeq, lastSeq);
             if (differing > 0) {
                 throw new IOException(other.object().key() + " has another event " + differing
-                        + " than this cell. If a copy of the cell wrote it, delete it");
+                        + " than this replica. See docs/runbook.md");
             }
         }
     }

@@ -375,7 +375,15 @@ class CellArchiveTest {
     void aLeaderUploadsNoEventThatTheOthersHaveYetToAgreeOn() throws IOException {
         ArchiveWriter writer = leader(1, 0);
         settle(100);
-        for (long agreed : new long[] {0, 2, 4, 120}) {
+        agreedSeq = 0;
+        uploadAll(writer);
+        assertThat(archive(0).lastSeq()).isZero();
+
+        agreedSeq = 120;
+        while (writer.uploadSegment()) {}
+        assertThat(archive(0).lastSeq()).isBetween(1L, 120L);
+
+        for (long agreed : new long[] {196, 198, 200}) {
             agreedSeq = agreed;
             uploadAll(writer);
 
