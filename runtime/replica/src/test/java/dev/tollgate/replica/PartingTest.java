@@ -2,6 +2,7 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.replica.store.DiskHistory;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.ledger.Totals;
 import java.lang.reflect.Method;
@@ -150,10 +151,10 @@ class PartingTest {
             // Only a request for a checkpoint has this as text, so the follower stays parted.
             String group = DataFolder.existing(cell.folder(parted)).identity().group().toString();
             IntStream.range(0, 3).forEach(other -> cell.proxy(parted, other).ban(group));
+            long soundSeq = TestCell.history(cell.get(parted)).size();
+            recordEveryEndingAsCancelled(cell.get(parted));
             if (showsInDigest) {
-                fillEverySite(cell.get(parted));
-            } else {
-                recordEveryEndingAsCancelled(cell.get(parted));
+                changeDigest(cell.get(parted));
             }
 
             List<QueryRecord> settled = new ArrayList<>();
@@ -163,8 +164,9 @@ class PartingTest {
                         && (showsInDigest || cell.get(parted).historySize().archivedIds() >= 100);
             });
 
-            assertThat(cell.get(parted).historySize().archivedIds() == 0).isEqualTo(showsInDigest);
-            assertThat(((Consensus) Internals.read(cell.get(parted), "consensus")).history().events(0, 1))
+            DiskHistory own = ((Consensus) Internals.read(cell.get(parted), "consensus")).history();
+            assertThat(own.trimmedSeq() <= soundSeq).isEqualTo(showsInDigest);
+            assertThat(own.events(0, 1))
                     .as("the first event on its own disk")
                     .hasSize(1);
             for (QueryRecord record : settled) {
@@ -211,6 +213,13 @@ class PartingTest {
 
             TestCell.awaitTrue(
                     () -> (cell.get(1).obstacle() + " " + cell.get(2).obstacle()).contains("ledgers differ"));
+    }
+
+    private static void changeDigest(Replica replica) throws Exception {
+        Object writer = Internals.read(ledgerOf(replica), "events");
+        synchronized (Internals.division(replica).getStateMachine()) {
+            Internals.field(writer, "digest").setLong(writer, 1);
+        }
     }
 
     private static void recordEveryEndingAsCancelled(Replica replica) throws Exception {
