@@ -1,10 +1,8 @@
 package dev.tollgate.spark;
 
-import dev.tollgate.spark.plan.Buckets;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Steps;
 import dev.tollgate.spark.run.Application;
-import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.run.PlacedExec;
 import dev.tollgate.spark.settings.Settings;
 import dev.tollgate.spark.write.DeltaWrite;
@@ -18,7 +16,6 @@ import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.CommandResultExec;
 import org.apache.spark.sql.execution.LocalTableScanExec;
-import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.UnionExec;
 import org.apache.spark.sql.execution.command.DataWritingCommandExec;
@@ -36,8 +33,9 @@ final class PlanRule extends Rule<SparkPlan> {
 
     @Override
     public SparkPlan apply(SparkPlan plan) {
+        Plans.nodes(plan).forEach(Steps::checkNoBuckets);
         if (isCommand(plan)) {
-            return ModelSave.keptOnRefusal(() -> command(plan));
+            return command(plan);
         }
         if (plan instanceof UnionExec && Plans.children(plan).stream().allMatch(PlanRule::isCommand)) {
             throw new PlacementException("Tollgate admits each INSERT by itself, so a refusal of one could not undo"
@@ -46,23 +44,8 @@ final class PlanRule extends Rule<SparkPlan> {
         return plan instanceof CommandResultExec || plan instanceof LocalTableScanExec ? plan : placed(plan);
     }
 
-    /** A DataFrame keeps its first plan, so one that ignores buckets may yet become an RDD, which needs them. */
-    private SparkPlan placed(SparkPlan plan) {
-        if (Steps.holdsObjects(plan)) {
-            return Plans.mapChildren(plan, this::placed);
-        }
-        Buckets.PlainPlan plain = Buckets.plainPlanOf(plan).orElse(null);
-        if (plain == null) {
-            return PlacedExec.of(plan);
-        }
-        SparkPlan whole = QueryExecution.prepareExecutedPlan(
-                (org.apache.spark.sql.classic.SparkSession) session,
-                plain.plan().clone());
-        if (Plans.nodes(whole).noneMatch(step -> step instanceof PlacedExec rows && Buckets.shape(rows.plan()))) {
-            return PlacedExec.of(plan);
-        }
-        return PlacedExec.ignoringBuckets(
-                plan, plain.mayGoHome() && whole instanceof PlacedExec rows ? rows.plan() : null);
+    private static SparkPlan placed(SparkPlan plan) {
+        return Steps.holdsObjects(plan) ? Plans.mapChildren(plan, PlanRule::placed) : PlacedExec.of(plan);
     }
 
     /** One that has no child reads rows by a query of its own. */

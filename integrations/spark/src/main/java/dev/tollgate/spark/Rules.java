@@ -1,12 +1,10 @@
 package dev.tollgate.spark;
 
 import dev.tollgate.spark.plan.AllowList;
-import dev.tollgate.spark.plan.Buckets;
 import dev.tollgate.spark.plan.CheckedRelation;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Listing;
 import dev.tollgate.spark.plan.Summaries;
-import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.write.Destinations;
 import dev.tollgate.spark.write.DroppedTable;
 import dev.tollgate.spark.write.FileWrite;
@@ -57,10 +55,8 @@ final class Rules {
         extensions.injectPreCBORule(session -> new Rule<LogicalPlan>() {
             @Override
             public LogicalPlan apply(LogicalPlan plan) {
-                return ModelSave.keptOnRefusal(() -> {
-                    AllowList.checkSources(plan);
-                    return plan;
-                });
+                AllowList.checkSources(plan);
+                return plan;
             }
 
             /** Any user may list rules to leave out, but not one with a comma in its name. */
@@ -75,7 +71,6 @@ final class Rules {
             CheckedRelation.putIn(plan, folders);
             return BoxedUnit.UNIT;
         });
-        extensions.injectPlannerStrategy(session -> new Buckets(session, folders, FileWrite::hasChosenLayout));
         extensions.injectColumnar(session -> new ColumnarRule() {
             @Override
             public Rule<SparkPlan> preColumnarTransitions() {

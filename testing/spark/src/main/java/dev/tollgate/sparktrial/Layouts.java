@@ -66,12 +66,17 @@ record Layouts(Trial trial, Analyst analyst) {
             sides.forEach(side ->
                     side.rows("ALTER TABLE buckets ADD PARTITION (o = '" + folder + "') LOCATION '" + shard + "'"));
         }
-        for (String query : List.of(
+        // Spark promises no order after a shuffle.
+        String sums = "SELECT sum(id), k FROM buckets GROUP BY k SORT BY k";
+        List<String> queries = List.of(
                 "SELECT k, sum(id) FROM buckets TABLESAMPLE (10 PERCENT) REPEATABLE (3) GROUP BY k ORDER BY k",
                 Cells.SAMPLE_LATER.of("SELECT * FROM buckets"),
                 Cells.SAMPLE_LATER.of("SELECT * FROM buckets WHERE k = 5"),
-                Cells.SAMPLE_LATER.of("SELECT sum(id), k FROM buckets GROUP BY k"),
-                Cells.SAMPLE_CHECKPOINT_AFTER_A_RUN.of("SELECT sum(id), k FROM buckets GROUP BY k"))) {
+                Cells.SAMPLE_LATER.of(sums),
+                Cells.SAMPLE_CHECKPOINT_AFTER_A_RUN.of(sums));
+        queries.forEach(query -> new Refusals(trial, analyst).refused(query, Refusals.BUCKETS + "=false"));
+        sides.forEach(side -> side.rows("SET " + Refusals.BUCKETS + "=false"));
+        for (String query : queries) {
             List<String> rows = analyst.rows(query);
             System.out.println("== " + query + "\n   " + rows);
             List<String> plain = trial.reference.rows(query);

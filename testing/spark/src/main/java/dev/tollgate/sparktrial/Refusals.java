@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 
 /** What must be refused, or kept to some sites, and what a refusal must leave untouched. */
 record Refusals(Trial trial, Analyst analyst) {
+    static final String BUCKETS = "spark.sql.sources.bucketing.enabled";
+
     private static final String HEAVY =
             "SELECT id, customer_id, weight_kg, carrier FROM shipments WHERE day = 1 AND weight_kg > 990";
 
@@ -42,7 +44,7 @@ record Refusals(Trial trial, Analyst analyst) {
         rowsThatStayAtHome();
         readPastItsEstimate();
         rowsThatStayAbroad();
-        samplesOfRestrictedBuckets();
+        restrictedBuckets();
         changesToOneCopy();
         refusedWrites();
     }
@@ -127,15 +129,22 @@ record Refusals(Trial trial, Analyst analyst) {
                 Set.of("fra", "sin"));
     }
 
-    private void samplesOfRestrictedBuckets() {
+    private void restrictedBuckets() {
         String table = "CREATE TABLE buckets%s USING parquet CLUSTERED BY (k) INTO 4 BUCKETS LOCATION '"
                 + trial.lake.root().resolve("readings/origin=sin/_buckets/t") + "'";
         trial.reference.rows(table.formatted("") + " AS SELECT id, id % 37 AS k FROM range(0, 500, 1, 1)");
         analyst.rows(table.formatted(" (id BIGINT, k BIGINT)"));
         String sums = "SELECT sum(id), k FROM buckets GROUP BY k";
-        same(Cells.COUNT_KEPT_RDD.of(sums), Set.of("fra", "sin"));
-        refused(Cells.SAMPLE_LATER.of(sums), "would pick other rows");
-        refused(Cells.SAMPLE_CHECKPOINT_AFTER_A_RUN.of(sums), "would pick other rows");
+        for (Cells later : List.of(Cells.COUNT_KEPT_RDD, Cells.SAMPLE_LATER, Cells.SAMPLE_CHECKPOINT_AFTER_A_RUN)) {
+            refused(later.of(sums), BUCKETS + "=false");
+        }
+        for (Analyst side : List.of(analyst, trial.reference)) {
+            side.rows("SET " + BUCKETS + "=false");
+            side.rows("SET spark.sql.adaptive.enabled=false");
+        }
+        same(Cells.COUNT_KEPT_RDD.of(sums + " SORT BY k"), Set.of("fra", "sin"));
+        same(Cells.SAMPLE_LATER.of(sums + " SORT BY k"), Set.of("fra", "sin"));
+        same(Cells.SAMPLE_CHECKPOINT_AFTER_A_RUN.of(sums + " SORT BY k"), Set.of("fra", "sin"));
     }
 
     /** Spark drops a table before it plans the query that {@code saveAsTable} puts in its place. */

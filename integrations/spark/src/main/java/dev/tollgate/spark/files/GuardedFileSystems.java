@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Folders;
-import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.settings.Settings;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
@@ -32,7 +31,7 @@ import org.apache.spark.deploy.SparkHadoopUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checks what the driver or a task changes through Hadoop's file systems, with no plan: users' own code does, and so does MLlib.
+ * Checks what the driver or a task changes through Hadoop's file systems, with no plan: users' own code does.
  * Callers cast a file system to its class, so Hadoop is given a subclass of each in place of a wrapper. No setting names those,
  * since they are made as the process runs.
  */
@@ -54,7 +53,6 @@ final class GuardedFileSystems {
             "moveFromLocalFile");
 
     private static final String COPY = "copyFromLocalFile";
-    private static final String EXISTS = "exists";
     private static final Map<Class<?>, Class<?>> SUBCLASSES = new ConcurrentHashMap<>();
 
     /** The subclasses outlive an application, and the next one may lack the extension. */
@@ -138,7 +136,7 @@ final class GuardedFileSystems {
             ProxyFactory subclass = new ProxyFactory();
             subclass.setSuperclass(plain);
             subclass.setFilter(method ->
-                    CHANGES.contains(method.getName()) || List.of(COPY, EXISTS).contains(method.getName()));
+                    CHANGES.contains(method.getName()) || method.getName().equals(COPY));
             subclass.setHandler(GuardedFileSystems::call);
             return subclass.createClass();
         });
@@ -167,10 +165,6 @@ final class GuardedFileSystems {
     }
 
     private static void check(Method method, FileSystem files, Path path, Folders folders) throws IOException {
-        if (method.getName().equals(EXISTS)) {
-            ModelSave.beforeAnyLookAt(files, files.makeQualified(path), folders);
-            return;
-        }
         try {
             folders.checkChange(files.makeQualified(path));
         } catch (PlacementException refusal) {

@@ -4,11 +4,8 @@ import dev.tollgate.spark.executors.HeldTaskSet;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Lineage;
 import dev.tollgate.spark.plan.Scala;
-import dev.tollgate.spark.run.ModelSave;
-import dev.tollgate.spark.run.Samples;
 import dev.tollgate.spark.settings.Settings;
 import java.util.Properties;
-import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
@@ -40,6 +37,7 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
     public static synchronized void addTo(SparkContext context, Settings settings) {
         DAGScheduler scheduler = context.dagScheduler();
         if (!(scheduler.eventProcessLoop() instanceof JobGate)) {
+            ModelOverwrites.refuseIn(context.env());
             new AddedFiles(context, settings).watch();
             RddListings.addTo(context);
             GuardedFileSystems.addTo(context.env(), context.hadoopConfiguration(), settings.folders());
@@ -82,9 +80,7 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
     private JobListener admit(JobSubmitted job) {
         Supplier<JobListener> admission =
                 () -> admit(job.finalRDD(), job.partitions().length, job.properties(), job.listener());
-        return RddWrite.ofJob(job.func())
-                .map(write -> ModelSave.undoneOnRefusal(write.folder(), () -> admit(write, admission)))
-                .orElseGet(() -> ModelSave.keptOnRefusal(admission));
+        return RddWrite.ofJob(job.func()).map(write -> admit(write, admission)).orElseGet(admission);
     }
 
     private JobListener admit(RddWrite write, Supplier<JobListener> admission) {
@@ -99,9 +95,7 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
 
     private JobListener admit(RDD<?> last, int results, Properties job, JobListener caller) {
         rddFiles.check(last);
-        Set<RDD<?>> lineage = Lineage.of(last);
-        Samples.checkJob(lineage);
-        lineage.stream()
+        Lineage.of(last).stream()
                 .flatMap(rdd -> Stream.ofNullable(rdd.getResourceProfile()))
                 .flatMap(profile -> Scala.list(profile.getTaskCpus().toList()).stream())
                 .forEach(cpus -> Settings.checkTaskCpus((Integer) cpus, "the RDD's resource profile"));

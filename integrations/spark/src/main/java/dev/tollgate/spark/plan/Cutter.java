@@ -9,7 +9,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.physical.RoundRobinPartitioning;
@@ -66,7 +65,7 @@ public final class Cutter {
 
     /** The result has plain Spark's partitions, for a cache or an RDD, which later code may sample. */
     public List<Fragment> cutKeepingPartitions(SparkPlan whole) {
-        return cut(whole, follows(whole, FileSourceScanExec.class::isInstance) ? Need.PARTITIONS : Need.ROWS);
+        return cut(whole, followsAScan(whole) ? Need.PARTITIONS : Need.ROWS);
     }
 
     private List<Fragment> cut(SparkPlan whole, Need need) {
@@ -113,7 +112,7 @@ public final class Cutter {
             fragment.feed(shuffle.child(), shared(shuffle, below));
         } else if (step instanceof FileSourceScanExec) {
             Scan scan = scan(step);
-            scan.keepsPartitions |= Buckets.areReadBy(step) || (need != Need.ROWS && fragment.kind != Kind.SPLIT);
+            scan.keepsPartitions |= need != Need.ROWS && fragment.kind != Kind.SPLIT;
             if (!fragment.scans.contains(scan)) {
                 fragment.scans.add(scan);
             }
@@ -157,20 +156,20 @@ public final class Cutter {
         return Steps.need(step).and(keepsOrder ? Need.PARTITIONS : Need.ROWS);
     }
 
-    /** Whether the places of its rows depend on how such a scan is divided. A limit's rows are sorted, or left open by SQL. */
-    static boolean follows(SparkPlan step, Predicate<SparkPlan> scan) {
+    /** Whether the places of its rows depend on how a scan is divided. A limit's rows are sorted, or left open by SQL. */
+    private static boolean followsAScan(SparkPlan step) {
         if (step instanceof TakeOrderedAndProjectExec || step instanceof CollectLimitExec) {
             return false;
         }
-        return scan.test(step)
+        return step instanceof FileSourceScanExec
                 || (needBelow(step, Need.PARTITIONS) != Need.ROWS
-                        && Plans.children(step).stream().anyMatch(child -> follows(child, scan)));
+                        && Plans.children(step).stream().anyMatch(Cutter::followsAScan));
     }
 
     /** Whether it gives the same rows however its one scan is divided. */
     private boolean splits(SparkPlan step) {
         if (step instanceof FileSourceScanExec) {
-            return !Buckets.areReadBy(step);
+            return true;
         }
         SparkPlan streamed = streamedChild(step);
         return (Steps.runsOnEachShard(step) || isPartial(step))
@@ -183,14 +182,13 @@ public final class Cutter {
     /** For a step that splits: whether its pieces can be {@linkplain Interleaving put back} into plain Spark's partitions. */
     private static boolean goesRowByRow(SparkPlan step) {
         SparkPlan streamed = streamedChild(step);
-        return streamed == null ? !Buckets.areSkippedBy(step) : Steps.goesRowByRow(step) && goesRowByRow(streamed);
+        return streamed == null || (Steps.goesRowByRow(step) && goesRowByRow(streamed));
     }
 
     /** Whether it, or a step whose rows it streams, needs all of some table in one place. */
     private static boolean needsOneSite(SparkPlan step) {
         SparkPlan streamed = step instanceof Exchange ? null : streamedChild(step);
         return Steps.joinsLargeTables(step)
-                || Buckets.areReadBy(step)
                 || Steps.need(step) != Need.ROWS
                 || (streamed != null && needsOneSite(streamed));
     }

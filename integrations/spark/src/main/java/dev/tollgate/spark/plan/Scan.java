@@ -10,8 +10,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.apache.commons.lang3.StringUtils;
-import org.apache.commons.lang3.function.Failable;
-import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -167,7 +165,7 @@ public final class Scan {
 
     /** Spark's own scan, with more options. */
     public FileSourceScanExec readAll(Map<String, String> options) {
-        return read(files, options, true);
+        return read(files, options);
     }
 
     /** With the scan's options. */
@@ -195,10 +193,6 @@ public final class Scan {
     }
 
     FileSourceScanExec read(List<File> chosen, Map<String, String> more) {
-        return read(chosen, more, false);
-    }
-
-    private FileSourceScanExec read(List<File> chosen, Map<String, String> more, boolean knowsBuckets) {
         HadoopFsRelation whole = step.relation();
         scala.collection.immutable.Map<String, String> options = whole.options();
         for (Map.Entry<String, String> option : more.entrySet()) {
@@ -208,26 +202,20 @@ public final class Scan {
                 new Index(chosen, whole.partitionSchema()),
                 whole.partitionSchema(),
                 whole.dataSchema(),
-                knowsBuckets ? whole.bucketSpec() : Option.empty(),
+                Option.empty(),
                 whole.fileFormat(),
                 options,
                 whole.sparkSession());
-        boolean byBucket = Buckets.areReadBy(step);
-        var scan = new FileSourceScanExec(
+        return new FileSourceScanExec(
                 relation,
                 Option.empty(),
                 step.output(),
                 step.requiredSchema(),
                 step.partitionFilters(),
-                knowsBuckets ? step.optionalBucketSet() : Option.empty(),
-                step.optionalNumCoalescedBuckets(),
+                Option.empty(),
+                Option.empty(),
                 step.dataFilters(),
                 step.tableIdentifier(),
-                !byBucket);
-        // A new scan asks the session, which may have turned buckets off since the plan came to rely on them.
-        if (byBucket && !scan.bucketedScan()) {
-            Failable.run(() -> FieldUtils.writeField(scan, "bucketedScan", true, true));
-        }
-        return scan;
+                true);
     }
 }

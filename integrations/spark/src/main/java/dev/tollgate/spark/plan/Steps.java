@@ -8,9 +8,6 @@ import org.apache.spark.sql.catalyst.expressions.Expression;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockLength;
 import org.apache.spark.sql.catalyst.expressions.InputFileBlockStart;
 import org.apache.spark.sql.catalyst.expressions.InputFileName;
-import org.apache.spark.sql.catalyst.expressions.Rand;
-import org.apache.spark.sql.catalyst.expressions.RandStr;
-import org.apache.spark.sql.catalyst.expressions.Randn;
 import org.apache.spark.sql.catalyst.optimizer.BuildRight$;
 import org.apache.spark.sql.catalyst.plans.FullOuter$;
 import org.apache.spark.sql.catalyst.plans.InnerLike;
@@ -159,7 +156,28 @@ public final class Steps {
         return Scala.list(step.output()).stream().anyMatch(column -> column.dataType() instanceof ObjectType);
     }
 
+    /**
+     * A bucket mixes the files of several folders, which are read apart, so a sample or an RDD would get other partitions than in
+     * plain Spark. Spark uses buckets to save a shuffle, and to leave out files for a filter. It decides the second only as it runs.
+     */
+    public static void checkNoBuckets(SparkPlan step) {
+        if (step instanceof FileSourceScanExec scan
+                && (scan.bucketedScan()
+                        || (scan.optionalBucketSet().isDefined()
+                                && scan.relation()
+                                        .sparkSession()
+                                        .sessionState()
+                                        .conf()
+                                        .bucketingEnabled()))) {
+            throw new PlacementException(
+                    "Tollgate cannot read " + scan.tableIdentifier().fold(() -> "a table", Object::toString)
+                            + " bucket by bucket, as Spark would for this query. Set spark.sql.sources.bucketing.enabled=false,"
+                            + " and make the query or DataFrame again.");
+        }
+    }
+
     static void check(SparkPlan step) {
+        checkNoBuckets(step);
         boolean unknownSource = step instanceof FileSourceScanExec scan
                 ? scan.stream().isDefined()
                 : step.children().isEmpty() && !isKnown(step);
@@ -189,17 +207,8 @@ public final class Steps {
                 : Need.PARTITIONS;
     }
 
-    static boolean isRandom(SparkPlan step) {
+    private static boolean isRandom(SparkPlan step) {
         return step instanceof SampleExec || !step.expressions().forall(Expression::deterministic);
-    }
-
-    /** Whether it draws random numbers from a seed that the query may have given. */
-    public static boolean isSeeded(SparkPlan step) {
-        return step instanceof SampleExec
-                || Plans.expressions(step)
-                        .anyMatch(expression -> (expression instanceof Rand rand && !rand.hideSeed())
-                                || (expression instanceof Randn normal && !normal.hideSeed())
-                                || (expression instanceof RandStr text && !text.hideSeed()));
     }
 
     /** Whether it would give the same rows if it ran again. An RDD is the application's own code. */

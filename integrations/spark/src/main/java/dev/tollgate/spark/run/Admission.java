@@ -49,7 +49,7 @@ final class Admission {
     Admission(Application application, SparkSession session) {
         this.application = application;
         caller = Caller.of(session, application.settings);
-        begun = DeltaCommits.anyWasMade() || ModelSave.cannotBeUndone();
+        begun = DeltaCommits.anyWasMade();
     }
 
     boolean hasBegun() {

@@ -1,7 +1,6 @@
 package dev.tollgate.spark.run;
 
 import dev.tollgate.spark.PlacementException;
-import dev.tollgate.spark.plan.Buckets;
 import dev.tollgate.spark.plan.Layout;
 import dev.tollgate.spark.plan.Leaf;
 import dev.tollgate.spark.plan.Plans;
@@ -57,19 +56,12 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
 
         private final transient SparkPlan plan;
         private final transient Map<String, SparkPlan> observers = new ConcurrentHashMap<>();
-        private final transient boolean ignoresBuckets;
-        private final transient @Nullable SparkPlan byBucket;
-
-        /** That of its RDD, which Spark asks for only once. */
-        private volatile Layout layout;
-
+        private final Layout layout;
         private transient volatile @Nullable Ready ready;
 
-        private Inner(SparkPlan plan, Layout layout, boolean ignoresBuckets, @Nullable SparkPlan byBucket) {
+        private Inner(SparkPlan plan, Layout layout) {
             this.plan = plan;
             this.layout = layout;
-            this.ignoresBuckets = ignoresBuckets;
-            this.byBucket = byBucket;
         }
 
         @Override
@@ -84,25 +76,16 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
 
     /** It has the plan's own partitions and order. */
     public static PlacedExec of(SparkPlan plan) {
-        return new PlacedExec(new Inner(plan, Layout.of(plan), false, null));
-    }
-
-    /** For a plan that shuffles where plain Spark's partitions follow buckets. {@code byBucket} is that plan, if it may run. */
-    public static PlacedExec ignoringBuckets(SparkPlan plan, @Nullable SparkPlan byBucket) {
-        return new PlacedExec(new Inner(plan, Layout.of(plan), true, byBucket));
+        return new PlacedExec(new Inner(plan, Layout.of(plan)));
     }
 
     /** It promises nothing about partitions or order. */
     public static PlacedExec regrouped(SparkPlan plan) {
-        return new PlacedExec(new Inner(plan, Layout.regrouped(plan), false, null));
+        return new PlacedExec(new Inner(plan, Layout.regrouped(plan)));
     }
 
     public SparkPlan plan() {
         return value.plan;
-    }
-
-    boolean ignoresBuckets() {
-        return value.ignoresBuckets;
     }
 
     @Override
@@ -154,10 +137,6 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
 
     @Override
     public InternalRow[] executeTake(int limit) {
-        return ModelSave.keptOnRefusal(() -> take(limit));
-    }
-
-    private InternalRow[] take(int limit) {
         try (Statement statement = statement()) {
             Statement.Result result = statement.collect(value.plan, this::checkCollector);
             statement.application.checkResultSize(result.bytes());
@@ -188,27 +167,15 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
             return ready.rows();
         }
         fixFiles(this);
-        SparkPlan byBucket = value.byBucket;
-        if (byBucket == null || !Buckets.anRddIsAsked()) {
-            return deferred(value.plan, value.ignoresBuckets);
-        }
-        value.layout = Layout.of(byBucket);
-        return deferred(byBucket, false);
-    }
-
-    private RDD<InternalRow> deferred(SparkPlan plan, boolean ignoresBuckets) {
-        return new DeferredRdd(sparkContext(), () -> {
-            RDD<InternalRow> rows = session()
-                    .withActive(() -> SQLExecution.withSQLConfPropagated(
-                            session(),
-                            () -> run(
-                                    statement -> statement.runKeepingPartitions(plan, this::checkForAnyCaller),
-                                    PlacedExec::rdd)));
-            if (ignoresBuckets || Samples.readsRegrouped(plan)) {
-                Samples.noteRegrouped(rows);
-            }
-            return rows;
-        });
+        return new DeferredRdd(
+                sparkContext(),
+                () -> session()
+                        .withActive(() -> SQLExecution.withSQLConfPropagated(
+                                session(),
+                                () -> run(
+                                        statement ->
+                                                statement.runKeepingPartitions(value.plan, this::checkForAnyCaller),
+                                        PlacedExec::rdd))));
     }
 
     /** Makes the rows before the statement that reads the cache holds a lease. */
@@ -226,17 +193,15 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
     }
 
     private <T> T run(Function<Statement, Statement.Result> make, BiFunction<Statement, Statement.Result, T> use) {
-        return ModelSave.keptOnRefusal(() -> {
-            Statement statement = statement();
-            try {
-                T used = use.apply(statement, make.apply(statement));
-                statement.scratch.deleteAbroad();
-                return used;
-            } catch (Throwable fault) {
-                statement.close();
-                throw fault;
-            }
-        });
+        Statement statement = statement();
+        try {
+            T used = use.apply(statement, make.apply(statement));
+            statement.scratch.deleteAbroad();
+            return used;
+        } catch (Throwable fault) {
+            statement.close();
+            throw fault;
+        }
     }
 
     /**
@@ -246,7 +211,6 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
     private static void fixFiles(SparkPlan step) {
         if (step instanceof PlacedExec placed) {
             fixFiles(placed.plan());
-            Stream.ofNullable(placed.value.byBucket).forEach(PlacedExec::fixFiles);
             return;
         }
         if (step instanceof InMemoryTableScanExec cached) {

@@ -23,7 +23,6 @@ import dev.tollgate.spark.rows.RowsExec;
 import dev.tollgate.spark.rows.SliceRdd;
 import dev.tollgate.spark.rows.TopRows;
 import dev.tollgate.spark.settings.Settings;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -187,9 +186,7 @@ final class SiteJob {
         List<Read> own =
                 reads.stream().filter(read -> read.shard().scan().is(step)).toList();
         if (own.isEmpty()) {
-            // A join counts on a partition for each bucket.
-            int partitions = step.outputPartitioning().numPartitions();
-            return RowsExec.of(step, RowFiles.rdd(context, Collections.nCopies(partitions, List.of()), 0));
+            return RowsExec.of(step, RowFiles.rdd(context, List.of(), 0));
         }
         Scan scan = own.get(0).shard().scan();
         if (scan.keepsPartitions()) {

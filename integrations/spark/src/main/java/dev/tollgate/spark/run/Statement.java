@@ -127,7 +127,6 @@ public final class Statement implements AutoCloseable {
 
     private Result run(
             SparkPlan plan, Cut cut, List<Residency> values, boolean moreFollows, Consumer<Residency> check) {
-        Samples.check(plan);
         Residency constants = values.stream().reduce(Residency.ANYWHERE, Residency::and);
         var shared = session.sessionState().conf().exchangeReuseEnabled() ? byExchange : null;
         Cutter cutter = new Cutter(application.settings.folders(), constants, this::load, shared);

@@ -8,7 +8,6 @@ import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.rows.RowsExec;
 import dev.tollgate.spark.run.HomeLease;
-import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.run.PlacedExec;
 import dev.tollgate.spark.run.Statement;
 import java.time.Duration;
@@ -66,10 +65,6 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
         if (destinations.isLeftAlone(insert)) {
             return write.executeCollect();
         }
-        return ModelSave.undoneOnRefusal(insert.outputPath(), () -> runAdmitted(write));
-    }
-
-    private InternalRow[] runAdmitted(SparkPlan write) {
         PlacedExec query = (PlacedExec) Plans.nodes(write)
                 .filter(PlacedExec.class::isInstance)
                 .findFirst()
@@ -118,15 +113,11 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
      * that admitted only after the command has deleted.
      */
     private boolean keepsLayout(SparkPlan plan) {
-        return hasChosenLayout(insert)
-                || plan.outputOrdering().exists(key -> key.exists(PlanExpression.class::isInstance));
+        return hasChosenLayout() || plan.outputOrdering().exists(key -> key.exists(PlanExpression.class::isInstance));
     }
 
-    /** Whether it is a write whose query sorts or repartitions, or reads a cache or an RDD. */
-    public static boolean hasChosenLayout(LogicalPlan command) {
-        if (!(command instanceof InsertIntoHadoopFsRelationCommand insert)) {
-            return false;
-        }
+    /** Whether its query sorts or repartitions, or reads a cache or an RDD. */
+    private boolean hasChosenLayout() {
         if (insert.getTagValue(SORTED).isDefined()) {
             return true;
         }
