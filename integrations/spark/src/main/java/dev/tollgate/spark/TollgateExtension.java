@@ -23,6 +23,7 @@ public final class TollgateExtension implements SparkSessionExtensionsProvider {
     public BoxedUnit apply(SparkSessionExtensions extensions) {
         checkVersion(org.apache.spark.package$.MODULE$.SPARK_VERSION());
         Settings settings = Settings.of(SparkEnv.get().conf());
+        TollgatePlugin.checkHasSeen(settings.folders());
         Caller.addTo(extensions, settings);
         DriverReads.addTo(extensions, settings);
         JobGate.addTo(SparkContext.getOrCreate(), settings);

@@ -81,9 +81,7 @@ class BucketsTest {
     @ParameterizedTest
     @ValueSource(strings = {"SELECT sum(k) FROM own WHERE id > 1 GROUP BY id", "SELECT * FROM own CLUSTER BY k"})
     void aQueryForWhichPlainSparkIgnoresTheBucketsIsNotRefused(String sql) {
-        assertThat(steps(sql))
-                .anyMatch(FileSourceScanExec.class::isInstance)
-                .noneMatch(BucketsTest::readsBuckets);
+        assertThat(steps(sql)).anyMatch(FileSourceScanExec.class::isInstance).noneMatch(BucketsTest::readsBuckets);
     }
 
     @Test

@@ -11,6 +11,7 @@ import io.delta.tables.DeltaTable;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -20,8 +21,6 @@ import java.util.concurrent.TimeoutException;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.function.Failable;
-import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapreduce.lib.input.TextInputFormat;
@@ -329,14 +328,16 @@ enum Cells {
         }
     },
 
-    DELETE_IN_A_TASK {
+    /** Tries several ways to change a file, on the driver and in a task, and gives what became of each. */
+    CHANGE_BY_OWN_CODE {
         @Override
         List<Row> run(SparkSession spark, String file) {
-            context(spark)
+            List<String> outcomes = new ArrayList<>(Copies.tryToChange(file));
+            outcomes.addAll(context(spark)
                     .parallelize(List.of(file), 1)
-                    .foreach(name -> FileSystem.getLocal(new Configuration())
-                            .delete(new org.apache.hadoop.fs.Path(name), false));
-            return List.of();
+                    .flatMap(name -> Copies.tryToChange(name).iterator())
+                    .collect());
+            return outcomes.stream().map(RowFactory::create).toList();
         }
     },
 

@@ -153,6 +153,7 @@ final class Estate {
     Map<String, String> settings(Function<String, String> hostOf) throws IOException {
         Map<String, String> settings = new TreeMap<>();
         settings.put("spark.sql.extensions", "dev.tollgate.spark.TollgateExtension");
+        settings.put("spark.plugins", "dev.tollgate.spark.TollgatePlugin");
         settings.put("spark.tollgate.url", url("agent", Lake.HOME));
         settings.put("spark.tollgate.driverSite", Lake.HOME);
         for (String site : Lake.SITES) {

@@ -16,16 +16,21 @@ record Hold(Path folder) implements AutoCloseable {
     private static final String TAKEN = "_held";
 
     static Hold under(Path folder) throws IOException {
-        Files.writeString(folder.resolve(ASKED), "");
+        Files.writeString(marker(folder, ASKED), "");
         return new Hold(folder);
+    }
+
+    /** It lies beside the folder, which Spark may have read-only. Spark would read a file whose name had a "=". */
+    private static Path marker(Path folder, String kind) {
+        return folder.resolveSibling(kind + String.valueOf(folder.getFileName()).replace('=', '-'));
     }
 
     /** In an executor. */
     static void obey(File innermost) throws IOException {
         TaskContext task = TaskContext.get();
         for (File folder = innermost; task != null && folder != null; folder = folder.getParentFile()) {
-            File taken = new File(folder, TAKEN);
-            if (new File(folder, ASKED).renameTo(taken)) {
+            File taken = marker(folder.toPath(), TAKEN).toFile();
+            if (marker(folder.toPath(), ASKED).toFile().renameTo(taken)) {
                 while (taken.exists()) {
                     if (task.isInterrupted()) {
                         taken.delete();
@@ -47,12 +52,12 @@ record Hold(Path folder) implements AutoCloseable {
 
     /** False again once the task has been killed. */
     boolean hasTask() {
-        return Files.exists(folder.resolve(TAKEN));
+        return Files.exists(marker(folder, TAKEN));
     }
 
     @Override
     public void close() throws IOException {
-        Files.deleteIfExists(folder.resolve(ASKED));
-        Files.deleteIfExists(folder.resolve(TAKEN));
+        Files.deleteIfExists(marker(folder, ASKED));
+        Files.deleteIfExists(marker(folder, TAKEN));
     }
 }

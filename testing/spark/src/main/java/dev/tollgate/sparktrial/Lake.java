@@ -30,6 +30,19 @@ record Lake(Path root) {
         return folders;
     }
 
+    Path copied() {
+        return root.resolve("shipments/origin=sin");
+    }
+
+    /** The words that run a command with those folders read-only. The namespaces are its own, so it needs no root. */
+    static List<String> readOnly(Path... folders) {
+        List<String> words = new ArrayList<>(List.of("unshare", "--map-current-user", "--keep-caps", "--mount"));
+        for (Path folder : folders) {
+            words.addAll(List.of("sh", "-c", "mount --bind -o ro \"$0\" \"$0\" && exec \"$@\"", folder.toString()));
+        }
+        return words;
+    }
+
     void generate(Analyst plain) {
         String shipments = """
                 SELECT id, pmod(hash(id, 1), 2000) AS customer_id, pmod(hash(id, 2), 1000) AS weight_kg,

@@ -155,7 +155,6 @@ record Refusals(Trial trial, Analyst analyst) {
         Files.writeString(copied.resolve("saved/rows.csv"), "1\n");
         refused(Cells.OVERWRITE_THEIR_TABLE.of(HEAVY), "is kept at [iad]");
         refused("TRUNCATE TABLE theirs.saved", "is kept at [iad]");
-        refused(Cells.DELETE_IN_A_TASK.of(copied + "/saved/rows.csv"), "is kept at [iad]");
         trial.checks.that(analyst.rows("SELECT id FROM theirs.saved").equals(List.of("1")), "the table has changed");
     }
 

@@ -18,7 +18,12 @@ final class SparkCluster {
     private final Map<String, Process> workers = new HashMap<>();
 
     SparkCluster(Processes processes) throws IOException {
-        this(processes, site -> List.of(), "127.0.0.");
+        this(processes, List.of());
+    }
+
+    /** {@code prefix} comes before each process's command. */
+    SparkCluster(Processes processes, List<String> prefix) throws IOException {
+        this(processes, site -> prefix, "127.0.0.");
     }
 
     /** {@code enter} gives the words that run a command at a site. */

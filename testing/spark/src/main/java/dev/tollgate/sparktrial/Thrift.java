@@ -25,7 +25,8 @@ record Thrift(Trial trial, Path distribution) {
                 "-Dhive.exec.scratchdir=" + trial.processes.folder.resolve("hive")));
         settings.forEach((key, value) -> arguments.add("-D" + key + "=" + value));
         arguments.add("org.apache.spark.sql.hive.thriftserver.HiveThriftServer2");
-        trial.processes.start(trial.processes.java("thrift", List.of(), trial.spark.host(Lake.HOME), arguments));
+        trial.processes.start(trial.processes.java(
+                "thrift", Lake.readOnly(trial.lake.copied()), trial.spark.host(Lake.HOME), arguments));
         Processes.await("the Thrift server", () -> {
             try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
                 return socket.isConnected();

@@ -3,7 +3,6 @@ package dev.tollgate.sparktrial;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /** The tables, plain Spark for reference, a Tollgate cluster and a Spark cluster. */
 final class Trial {
@@ -36,9 +35,8 @@ final class Trial {
                 "Writing the tables, and starting Tollgate and Spark at " + Lake.SITES + ", in " + processes.folder);
         lake = new Lake(processes.folder.resolve("lake"));
         reference = Analyst.reference(processes);
-        CompletableFuture<Void> written = CompletableFuture.runAsync(() -> lake.generate(reference));
-        spark = new SparkCluster(processes);
-        written.join();
+        lake.generate(reference);
+        spark = new SparkCluster(processes, Lake.readOnly(lake.copied()));
         estate = new Estate(processes, lake, gbps, rttMs, usdPerGb, hasSpare);
     }
 

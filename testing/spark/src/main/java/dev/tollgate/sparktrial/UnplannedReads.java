@@ -20,7 +20,7 @@ record UnplannedReads(Trial trial, Analyst analyst) {
     /** More folders than Spark lists without a job. */
     private static final int BEDS = 40;
 
-    /** As on real hosts, only the driver and the executor at sin have the wards mounted. The extension subclasses it. */
+    /** As on real hosts, only the driver and the executor at sin have the wards mounted. */
     public static class Mounts extends RowTap.WatchedFiles {
         @Override
         public FileStatus[] listStatus(org.apache.hadoop.fs.Path folder) throws IOException {

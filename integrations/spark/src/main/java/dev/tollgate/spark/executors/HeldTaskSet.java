@@ -1,7 +1,6 @@
 package dev.tollgate.spark.executors;
 
 import dev.tollgate.spark.PlacementException;
-import java.io.Serializable;
 import java.util.Properties;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -34,15 +33,11 @@ public final class HeldTaskSet extends TaskSetManager {
     private static final Tuple3<Option<TaskDescription>, Object, Object> NO_TASK =
             new Tuple3<>(Option.empty(), false, -1);
 
-    /** What an executor does before each task. */
-    public interface Preparation extends Runnable, Serializable {}
-
     /** Spark hands it each new task set, under the scheduler's lock and before any offer. */
     private record Builder(
             TaskSchedulerImpl scheduler,
             SchedulableBuilder pools,
-            HashMap<Object, HashMap<Object, TaskSetManager>> byStageAndAttempt,
-            Preparation preparation)
+            HashMap<Object, HashMap<Object, TaskSetManager>> byStageAndAttempt)
             implements SchedulableBuilder {
         @Override
         public Pool rootPool() {
@@ -61,25 +56,23 @@ public final class HeldTaskSet extends TaskSetManager {
                 return;
             }
             TaskSet tasks = ((TaskSetManager) plain).taskSet();
-            HeldTaskSet held = new HeldTaskSet(scheduler, tasks, preparation);
+            HeldTaskSet held = new HeldTaskSet(scheduler, tasks);
             byStageAndAttempt.apply(tasks.stageId()).update(tasks.stageAttemptId(), held);
             pools.addTaskSetManager(held, job);
         }
     }
 
     private final TaskSchedulerImpl scheduler;
-    private final Preparation preparation;
     private final ConcurrentMap<Long, Slots> slotsByTask = new ConcurrentHashMap<>();
 
-    private HeldTaskSet(TaskSchedulerImpl scheduler, TaskSet tasks, Preparation preparation) {
+    private HeldTaskSet(TaskSchedulerImpl scheduler, TaskSet tasks) {
         super(scheduler, tasks, scheduler.maxTaskFailures(), scheduler.healthTrackerOpt(), new SystemClock());
         this.scheduler = scheduler;
-        this.preparation = preparation;
     }
 
     /** Spark has no hook for this but a cluster manager of one's own, so it sets a private field. */
     @SuppressWarnings("unchecked")
-    public static void addTo(SparkContext context, Preparation preparation) {
+    public static void addTo(SparkContext context) {
         LeaseTimes.addTo(context.env());
         try {
             TaskSchedulerImpl scheduler = (TaskSchedulerImpl) context.taskScheduler();
@@ -87,7 +80,7 @@ public final class HeldTaskSet extends TaskSetManager {
                 var pools = (SchedulableBuilder) FieldUtils.readField(scheduler, BUILDER, true);
                 var sets = (HashMap<Object, HashMap<Object, TaskSetManager>>)
                         FieldUtils.readField(scheduler, "taskSetsByStageIdAndAttempt", true);
-                FieldUtils.writeField(scheduler, BUILDER, new Builder(scheduler, pools, sets, preparation), true);
+                FieldUtils.writeField(scheduler, BUILDER, new Builder(scheduler, pools, sets), true);
             }
         } catch (IllegalAccessException | IllegalArgumentException | ClassCastException unknown) {
             throw new PlacementException("Tollgate cannot hold this scheduler's tasks to their sites.", unknown);
@@ -120,8 +113,7 @@ public final class HeldTaskSet extends TaskSetManager {
                 taskInfos().apply(task),
                 () -> scheduler.taskIdToTaskSetManager().containsKey(task)
                         && !scheduler.sc().isStopped());
-        return new Tuple3<>(
-                Option.apply(LeasedTask.wrap(offer._1().get(), slots.id, preparation)), offer._2(), offer._3());
+        return new Tuple3<>(Option.apply(LeasedTask.wrap(offer._1().get(), slots.id)), offer._2(), offer._3());
     }
 
     @Override

@@ -17,19 +17,17 @@ final class LeasedTask implements Serializable {
     private final byte[] task;
     private final String slots;
     private final Duration timeLeft;
-    private final HeldTaskSet.Preparation preparation;
 
-    private LeasedTask(byte[] task, String slots, HeldTaskSet.Preparation preparation) {
+    private LeasedTask(byte[] task, String slots) {
         this.task = task;
         this.slots = slots;
-        this.preparation = preparation;
         timeLeft = Slots.timeLeft(slots);
     }
 
-    static TaskDescription wrap(TaskDescription plain, String slots, HeldTaskSet.Preparation preparation) {
+    static TaskDescription wrap(TaskDescription plain, String slots) {
         ByteBuffer leased = serializer()
                 .serialize(
-                        new LeasedTask(JavaUtils.bufferToArray(plain.serializedTask()), slots, preparation),
+                        new LeasedTask(JavaUtils.bufferToArray(plain.serializedTask()), slots),
                         Scala.tag(LeasedTask.class));
         return new TaskDescription(
                 plain.taskId(),
@@ -46,7 +44,6 @@ final class LeasedTask implements Serializable {
     }
 
     private Object readResolve() {
-        preparation.run();
         Object own = serializer()
                 .deserialize(
                         ByteBuffer.wrap(task), Thread.currentThread().getContextClassLoader(), Scala.tag(Object.class));

@@ -40,8 +40,7 @@ public final class JobGate extends DAGSchedulerEventProcessLoop {
             ModelOverwrites.refuseIn(context.env());
             new AddedFiles(context, settings).watch();
             RddListings.addTo(context);
-            GuardedFileSystems.addTo(context.env(), context.hadoopConfiguration(), settings.folders());
-            HeldTaskSet.addTo(context, GuardedFileSystems::addToExecutor);
+            HeldTaskSet.addTo(context);
             scheduler.setEventProcessLoop(new JobGate(scheduler, settings));
         }
     }

@@ -34,7 +34,7 @@ final class RealPaths {
         folders.forEach(folder -> roots.put(folder, lookUp(folder.path())));
     }
 
-    private static Root.Lookup lookUp(String folder) {
+    static Root.Lookup lookUp(String folder) {
         return ROOTS.computeIfAbsent(folder, path -> new Root(path, () -> real(new Path(path))))
                 .lookUp();
     }

@@ -47,7 +47,7 @@ class TaskWatchTest {
         interrupted = new CountDownLatch(1);
         mayEnd = new CountDownLatch(1);
         spark = LocalSpark.start(warehouse);
-        HeldTaskSet.addTo(spark.sparkContext(), () -> {});
+        HeldTaskSet.addTo(spark.sparkContext());
     }
 
     @AfterEach

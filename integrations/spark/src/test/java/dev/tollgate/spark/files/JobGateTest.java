@@ -5,21 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.settings.Settings;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.LocalFileSystem;
-import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.PathFilter;
-import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.io.LongWritable;
 import org.apache.hadoop.io.Text;
 import org.apache.hadoop.mapred.JobConf;
@@ -30,7 +24,6 @@ import org.apache.hadoop.mapreduce.lib.output.TextOutputFormat;
 import org.apache.spark.api.java.JavaRDDLike;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.sql.SparkSession;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -47,8 +40,6 @@ class JobGateTest {
     private static SparkSession spark;
     private static JavaSparkContext context;
     private static Path copied;
-    private static FileSystem early;
-    private static FileSystem earlyLocal;
 
     private enum Reader {
         TEXT_FILE,
@@ -95,17 +86,8 @@ class JobGateTest {
         }
     }
 
-    /** No earlier test's session has had a subclass made of it. */
-    public static class EarlyFiles extends LocalFileSystem {}
-
     @BeforeAll
-    static void start() throws IOException {
-        early = new RawLocalFileSystem();
-        early.initialize(URI.create("file:///"), new Configuration());
-        Configuration own = new Configuration();
-        own.setClass("fs.file.impl", EarlyFiles.class, FileSystem.class);
-        earlyLocal = FileSystem.newInstanceLocal(own);
-        earlyLocal.setWorkingDirectory(new org.apache.hadoop.fs.Path(lake.toString()));
+    static void start() {
         spark = LocalSpark.start(lake.resolve("warehouse"));
         context = JavaSparkContext.fromSparkContext(spark.sparkContext());
         context.broadcast(new byte[1]);
@@ -201,32 +183,6 @@ class JobGateTest {
     }
 
     @Test
-    void theDriversOwnCodeDoesNotChangeOneOfSeveralCopies() throws IOException {
-        Path kept = Files.writeString(copied.resolve("file"), "row");
-        var file = new org.apache.hadoop.fs.Path(kept.toString());
-        var fresh = new org.apache.hadoop.fs.Path(copied + "/day=1/file");
-        var own = new org.apache.hadoop.fs.Path(lake + "/own/direct");
-        FileSystem.get(context.hadoopConfiguration()).close();
-        FileSystem files = FileSystem.getLocal(new Configuration());
-        files.copyFromLocalFile(file, own);
-
-        for (ThrowingCallable change : List.<ThrowingCallable>of(
-                () -> files.create(fresh).close(),
-                () -> files.createFile(fresh).recursive().build().close(),
-                () -> files.createNewFile(fresh),
-                () -> files.copyFromLocalFile(own, fresh),
-                () -> files.rename(own, fresh),
-                () -> files.rename(file, own.suffix("2")),
-                () -> files.delete(file, false),
-                () -> files.delete(new org.apache.hadoop.fs.Path(lake.toString()), true))) {
-            assertThatThrownBy(change).hasMessageContaining("is kept at [fra, sin]");
-        }
-
-        assertThat(copied.toFile().list()).containsExactly("file");
-        assertThat(files.delete(own, false)).isTrue();
-    }
-
-    @Test
     void anRddIsNotCheckpointedInOneOfSeveralCopies() {
         context.setCheckpointDir(copied.toString());
         var rows = context.parallelize(List.of("a"), 1);
@@ -234,62 +190,5 @@ class JobGateTest {
         context.setCheckpointDir(lake + "/own/checkpoints");
 
         assertThatThrownBy(() -> rows.map(row -> row).count()).hasMessageContaining("is kept at [fra, sin]");
-    }
-
-    @Test
-    void fileContextDoesNotChangeOneOfSeveralCopies() throws IOException {
-        var file = new org.apache.hadoop.fs.Path(
-                Files.writeString(copied.resolve("file"), "row").toString());
-
-        var own = new org.apache.hadoop.fs.Path(Files.createDirectories(lake.resolve("own")) + "/by-context");
-        FileContext files = FileContext.getLocalFSFileContext();
-        files.util().copy(file, own);
-
-        for (ThrowingCallable change : List.<ThrowingCallable>of(
-                () -> files.delete(file, false),
-                () -> files.rename(own, file.suffix("2")),
-                () -> files.rename(own, file, Options.Rename.OVERWRITE),
-                () -> files.util().copy(own, file.suffix("2")))) {
-            assertThatThrownBy(change).hasMessageContaining("is kept at [fra, sin]");
-        }
-
-        assertThat(copied.toFile().list()).containsExactly("file");
-    }
-
-    @Test
-    void hadoopsLocalFilesFromBeforeTheSessionDoNotChangeOneOfSeveralCopies() throws IOException {
-        Files.writeString(copied.resolve("file"), "row");
-        var file = new org.apache.hadoop.fs.Path("copied/file");
-        var own = new org.apache.hadoop.fs.Path("own/early");
-        earlyLocal.copyFromLocalFile(file, own);
-
-        for (ThrowingCallable change : List.<ThrowingCallable>of(
-                () -> earlyLocal.create(file).close(),
-                () -> earlyLocal.createFile(file.suffix("2")).build().close(),
-                () -> earlyLocal.copyFromLocalFile(own, file.suffix("2")),
-                () -> earlyLocal.rename(own, file.suffix("2")),
-                () -> earlyLocal.rename(file, own.suffix("2")),
-                () -> earlyLocal.delete(file, false),
-                () -> earlyLocal.delete(file.getParent(), true))) {
-            assertThatThrownBy(change).hasMessageContaining("is kept at [fra, sin]");
-        }
-
-        assertThat(copied.toFile().list()).containsExactly("file");
-        assertThat(copied.resolve("file")).hasContent("row");
-        assertThat(lake.resolve("own/early")).hasContent("row");
-    }
-
-    @Test
-    @KnownBug("NEW2361")
-    void javasOwnCallsDoNotChangeOneOfSeveralCopies() {
-        assertThatThrownBy(() -> Files.writeString(copied.resolve("file"), "row"))
-                .hasMessageContaining("is kept at [fra, sin]");
-    }
-
-    @Test
-    @KnownBug("NEW2371")
-    void aFileSystemFromBeforeTheSessionDoesNotChangeOneOfSeveralCopies() {
-        assertThatThrownBy(() -> early.createNewFile(new org.apache.hadoop.fs.Path(copied + "/file")))
-                .hasMessageContaining("is kept at [fra, sin]");
     }
 }

@@ -1,0 +1,69 @@
+package dev.tollgate.spark;
+
+import dev.tollgate.spark.plan.Folder;
+import dev.tollgate.spark.plan.Folders;
+import dev.tollgate.spark.plan.ReadOnlyCopies;
+import dev.tollgate.spark.settings.Settings;
+import java.util.List;
+import java.util.Map;
+import org.apache.spark.SparkContext;
+import org.apache.spark.api.plugin.DriverPlugin;
+import org.apache.spark.api.plugin.ExecutorPlugin;
+import org.apache.spark.api.plugin.PluginContext;
+import org.apache.spark.api.plugin.SparkPlugin;
+import org.apache.spark.deploy.SparkHadoopUtil;
+
+/**
+ * The class to name in {@code spark.plugins}. It keeps a driver or an executor from starting where it could write one of a folder's
+ * several copies. The extension cannot, since Spark starts executors before the first session, and does not load it there.
+ */
+public final class TollgatePlugin implements SparkPlugin {
+    /** The folders with which this driver started, and so its executors. */
+    private static volatile List<Folder> seen = List.of();
+
+    /** Refuses a session that has copies of which the plugin knew nothing. */
+    static void checkHasSeen(Folders folders) {
+        for (Folder folder : folders.all()) {
+            if (folder.hasCopies() && !seen.contains(folder)) {
+                throw new PlacementException(folder.path() + " is kept at " + folder.sites()
+                        + ", and Tollgate must check that no executor can write one copy. Add "
+                        + TollgatePlugin.class.getName()
+                        + " to spark.plugins, and name the folder, before the SparkContext starts.");
+            }
+        }
+    }
+
+    @Override
+    public DriverPlugin driverPlugin() {
+        return new DriverPlugin() {
+            @Override
+            public Map<String, String> init(SparkContext context, PluginContext plugin) {
+                Folders folders = Settings.of(plugin.conf()).folders();
+                new ReadOnlyCopies(folders, context.hadoopConfiguration()).check(folder -> true);
+                seen = folders.all();
+                return Map.of();
+            }
+
+            @Override
+            public void shutdown() {
+                seen = List.of();
+            }
+        };
+    }
+
+    @Override
+    public ExecutorPlugin executorPlugin() {
+        return new ExecutorPlugin() {
+            @Override
+            public void init(PluginContext plugin, Map<String, String> fromDriver) {
+                Settings settings = Settings.of(plugin.conf());
+                List<String> here = settings.sites().values().stream()
+                        .filter(site -> site.has(plugin.hostname()))
+                        .map(Settings.Site::name)
+                        .toList();
+                new ReadOnlyCopies(settings.folders(), SparkHadoopUtil.get().newConfiguration(plugin.conf()))
+                        .check(folder -> folder.sites().stream().anyMatch(here::contains));
+            }
+        };
+    }
+}

@@ -1,0 +1,87 @@
+package dev.tollgate.sparktrial;
+
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileContext;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+
+/** No driver or executor starts where it could write one of a folder's several copies, so no program's own code changes one. */
+record Copies(Trial trial) {
+    private static final String UNCHANGED = "unchanged";
+
+    void run(Analyst analyst) throws Exception {
+        Path copied = trial.lake.copied();
+        Path file = Files.writeString(copied.resolve("_kept"), "row");
+        List<String> outcomes = analyst.rows(Cells.CHANGE_BY_OWN_CODE.of(file.toString()));
+        System.out.println("== the driver's and a task's own code change one copy\n   " + outcomes);
+        trial.checks.that(
+                outcomes.size() == 10 && outcomes.stream().allMatch(UNCHANGED::equals), "one was let through");
+        Files.deleteIfExists(file);
+
+        refused("writable-driver", List.of(), Map.of(), "Mount " + copied + "/ read-only");
+        refused("no-plugin", Lake.readOnly(copied), Map.of("spark.plugins", ""), "to spark.plugins");
+
+        // Only this driver has the folder read-only, so each executor could write it.
+        Path other = Files.createDirectory(trial.lake.root().resolve("other"));
+        Map<String, String> more = Map.of(
+                "spark.tollgate.folder.other.path", other.toString(),
+                "spark.tollgate.folder.other.sites", "iad,sin",
+                "spark.cores.max", "1");
+        refused(
+                "writable-executor",
+                Lake.readOnly(copied, other),
+                trial.spark.settings(more),
+                "Unable to create executor due to file:" + other + "/ is kept at [iad, sin]");
+    }
+
+    private void refused(String name, List<String> prefix, Map<String, String> more, String why) throws Exception {
+        Map<String, String> settings = trial.estate.settings(trial.spark::host);
+        settings.put("spark.master", "local");
+        settings.putAll(more);
+        settings.putAll(Processes.UNTIMED);
+        Path log = trial.processes.folder.resolve(name + ".log");
+        System.out.println("== " + name + "\n   " + why);
+        try (DriverProcess driver =
+                new DriverProcess(trial.processes, name, prefix, trial.spark.host(Lake.HOME), settings, Driver.class)) {
+            var job = new Analyst(driver).send(name, Driver.AS_RDD + "SELECT 1");
+            Processes.awaitStart(
+                    name, () -> job.isDone() || Files.readString(log).contains(why));
+            trial.checks.that(Files.readString(log).contains(why), "it started");
+        }
+    }
+
+    /** In a driver or a task. */
+    static List<String> tryToChange(String name) {
+        Path file = Path.of(name);
+        var path = new org.apache.hadoop.fs.Path(name);
+        List<String> outcomes = new ArrayList<>();
+        for (Callable<?> change : List.<Callable<?>>of(
+                () -> Files.writeString(file, "other"),
+                () -> new ProcessBuilder("rm", name).start().waitFor(),
+                () -> FileSystem.getLocal(new Configuration()).delete(path, false),
+                () -> FileContext.getLocalFSFileContext().delete(path, false),
+                () -> madeWithNew().delete(path, false))) {
+            try {
+                change.call();
+            } catch (Exception refusal) {
+                // Some calls throw, and others only return false. The file shows what each did.
+            }
+            outcomes.add(file.toFile().length() == "row".length() ? UNCHANGED : "changed");
+        }
+        return outcomes;
+    }
+
+    private static FileSystem madeWithNew() throws IOException {
+        FileSystem files = new RawLocalFileSystem();
+        files.initialize(URI.create("file:///"), new Configuration());
+        return files;
+    }
+}
