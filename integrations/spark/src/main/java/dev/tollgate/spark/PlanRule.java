@@ -1,5 +1,7 @@
 package dev.tollgate.spark;
 
+import dev.tollgate.spark.iceberg.IcebergScan;
+import dev.tollgate.spark.plan.AllowList;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Steps;
 import dev.tollgate.spark.run.Application;
@@ -11,9 +13,12 @@ import dev.tollgate.spark.write.DroppedTable;
 import dev.tollgate.spark.write.FileWrite;
 import dev.tollgate.spark.write.JdbcAppend;
 import dev.tollgate.spark.write.Recaching;
+import dev.tollgate.spark.write.IcebergWrite;
 import dev.tollgate.spark.write.VariableWrite;
+import java.util.Optional;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.execution.CommandResultExec;
 import org.apache.spark.sql.execution.LocalTableScanExec;
 import org.apache.spark.sql.execution.SparkPlan;
@@ -21,6 +26,7 @@ import org.apache.spark.sql.execution.UnionExec;
 import org.apache.spark.sql.execution.command.DataWritingCommandExec;
 import org.apache.spark.sql.execution.command.ExecutedCommandExec;
 import org.apache.spark.sql.execution.command.v2.SetVariableExec;
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec;
 
 /** Puts all of a plan that reads or computes rows inside a {@link PlacedExec}. */
@@ -41,6 +47,10 @@ final class PlanRule extends Rule<SparkPlan> {
             throw new PlacementException("Tollgate admits each INSERT by itself, so a refusal of one could not undo"
                     + " those before it. Write each as a statement of its own.");
         }
+        if (Plans.nodes(plan)
+                .anyMatch(step -> step instanceof BatchScanExec scan && AllowList.isIcebergs(scan.table()))) {
+            return placed(IcebergScan.putIn(plan, Application.of(session).settings.folders()));
+        }
         return plan instanceof CommandResultExec || plan instanceof LocalTableScanExec ? plan : placed(plan);
     }
 
@@ -53,6 +63,10 @@ final class PlanRule extends Rule<SparkPlan> {
         Settings settings = Application.of(session).settings;
         if (command instanceof SetVariableExec set) {
             return VariableWrite.guarded(set, settings.sites().keySet());
+        }
+        Optional<Table> iceberg = AllowList.icebergTarget(command);
+        if (iceberg.isPresent()) {
+            return IcebergWrite.guarded(command, iceberg.get(), settings.folders());
         }
         Destinations destinations = new Destinations(session, settings.folders());
         try {

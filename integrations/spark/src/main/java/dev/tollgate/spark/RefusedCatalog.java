@@ -26,6 +26,10 @@ public final class RefusedCatalog implements CatalogPlugin {
         SQLConf conf = session.sessionState().conf();
         CollectionConverters.asJava(conf.getAllConfs()).forEach((key, className) -> {
             if (CLASS_SETTING.matcher(key).matches()
+                    && isIcebergs(className)
+                    && !key.endsWith("." + CatalogManager.SESSION_CATALOG_NAME())) {
+                conf.setConfString(key, AllowList.ICEBERG_CATALOG);
+            } else if (CLASS_SETTING.matcher(key).matches()
                     && !AllowList.hasCatalog(className)
                     && !className.equals(RefusedCatalog.class.getName())) {
                 conf.setConfString(key + "." + REFUSED_CLASS, className);
@@ -41,11 +45,17 @@ public final class RefusedCatalog implements CatalogPlugin {
         }
     }
 
+    /** The extension cannot use an Iceberg that only the application's own class loader has, as with {@code --packages}. */
+    private static boolean isIcebergs(String className) {
+        return className.equals("org.apache.iceberg.spark.SparkCatalog")
+                && RefusedCatalog.class.getResource("/" + className.replace('.', '/') + ".class") != null;
+    }
+
     @Override
     public void initialize(String name, CaseInsensitiveStringMap options) {
         throw new PlacementException("Tollgate cannot tell what the catalog " + name + " (" + options.get(REFUSED_CLASS)
-                + ") reads or changes. It supports Spark's own catalog, Delta's and JDBC's. Use this one from an"
-                + " application without the extension.");
+                + ") reads or changes. It supports Spark's own catalog, Delta's, JDBC's, and Iceberg's SparkCatalog"
+                + " from a jar beside the extension's. Use this one from an application without the extension.");
     }
 
     @Override

@@ -1,9 +1,11 @@
 package dev.tollgate.spark;
 
+import dev.tollgate.spark.iceberg.EarlyChecks;
 import dev.tollgate.spark.plan.AllowList;
 import dev.tollgate.spark.plan.CheckedRelation;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Listing;
+import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.plan.Summaries;
 import dev.tollgate.spark.write.Destinations;
 import dev.tollgate.spark.write.DroppedTable;
@@ -14,20 +16,24 @@ import org.apache.hadoop.mapreduce.lib.output.FileOutputCommitter;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
+import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.ColumnarRule;
 import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import scala.runtime.BoxedUnit;
 
 /** What the extension adds to Spark's planning. */
 final class Rules {
-    /** The first two answer from a listing or from Delta's log, with no scan to check. The rest change a plan, or move data, once it is placed. */
+    /** The first three answer from a listing, Delta's log or Iceberg's manifests, with no scan to check. The rest change a plan, or move data, once it is placed. */
     private static final List<String> SWITCHED_OFF = List.of(
             "spark.sql.optimizer.metadataOnly",
             "spark.databricks.delta.optimizeMetadataQuery.enabled",
+            "spark.sql.iceberg.aggregate-push-down.enabled",
             "spark.sql.adaptive.enabled",
             "spark.sql.optimizer.dynamicPartitionPruning.enabled",
-            "spark.sql.optimizer.runtime.bloomFilter.enabled");
+            "spark.sql.optimizer.runtime.bloomFilter.enabled",
+            "spark.sql.sources.v2.bucketing.enabled");
 
     private Rules() {}
 
@@ -55,7 +61,7 @@ final class Rules {
         extensions.injectPreCBORule(session -> new Rule<LogicalPlan>() {
             @Override
             public LogicalPlan apply(LogicalPlan plan) {
-                AllowList.checkSources(plan);
+                checkSources(session, plan, folders);
                 return plan;
             }
 
@@ -76,6 +82,24 @@ final class Rules {
             public Rule<SparkPlan> preColumnarTransitions() {
                 return new PlanRule(session);
             }
+        });
+    }
+
+    static void checkSources(SparkSession session, LogicalPlan plan, Folders folders) {
+        AllowList.checkSources(plan);
+        for (LogicalPlan leaf : Scala.list(plan.collectLeaves())) {
+            if (leaf instanceof DataSourceV2Relation source && AllowList.isIcebergs(source.table())) {
+                EarlyChecks.checkSource(source, folders);
+            }
+        }
+        // Each INSERT of a statement that has several is one of its children.
+        plan.foreach(step -> {
+            if (step instanceof V2WriteCommand write
+                    && write.table() instanceof DataSourceV2Relation target
+                    && AllowList.isIcebergs(target.table())) {
+                EarlyChecks.checkTarget(session, write, folders);
+            }
+            return BoxedUnit.UNIT;
         });
     }
 

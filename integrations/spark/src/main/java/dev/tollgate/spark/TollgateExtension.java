@@ -4,11 +4,13 @@ import dev.tollgate.spark.files.DriverReads;
 import dev.tollgate.spark.files.JobGate;
 import dev.tollgate.spark.settings.Caller;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.spark.shadow.Shadow;
 import java.util.List;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.sql.SparkSessionExtensions;
 import org.apache.spark.sql.SparkSessionExtensionsProvider;
+import org.slf4j.LoggerFactory;
 import scala.runtime.BoxedUnit;
 
 /**
@@ -21,14 +23,36 @@ public final class TollgateExtension implements SparkSessionExtensionsProvider {
 
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
-        checkVersion(org.apache.spark.package$.MODULE$.SPARK_VERSION());
-        Settings settings = Settings.of(SparkEnv.get().conf());
+        if (Settings.isShadow(SparkEnv.get().conf())) {
+            addShadow(extensions);
+            return BoxedUnit.UNIT;
+        }
+        Settings settings = checkedSettings();
         TollgatePlugin.checkHasSeen(settings.folders());
         Caller.addTo(extensions, settings);
         DriverReads.addTo(extensions, settings);
         JobGate.addTo(SparkContext.getOrCreate(), settings);
         Rules.addTo(extensions, settings.folders());
         return BoxedUnit.UNIT;
+    }
+
+    private static void addShadow(SparkSessionExtensions extensions) {
+        try {
+            Settings settings = checkedSettings();
+            Shadow.addTo(
+                    extensions,
+                    SparkContext.getOrCreate(),
+                    settings,
+                    (session, plan) -> Rules.checkSources(session, plan, settings.folders()));
+        } catch (RuntimeException fault) {
+            LoggerFactory.getLogger(TollgateExtension.class)
+                    .error("Tollgate would refuse this session, and quotes nothing: {}", fault.getMessage());
+        }
+    }
+
+    private static Settings checkedSettings() {
+        checkVersion(org.apache.spark.package$.MODULE$.SPARK_VERSION());
+        return Settings.of(SparkEnv.get().conf());
     }
 
     static void checkVersion(String version) {

@@ -16,6 +16,7 @@ import org.apache.spark.deploy.SparkHadoopUtil;
 /**
  * The class to name in {@code spark.plugins}. It keeps a driver or an executor from starting where it could write one of a folder's
  * several copies. The extension cannot, since Spark starts executors before the first session, and does not load it there.
+ * In shadow mode, which refuses nothing, it does nothing.
  */
 public final class TollgatePlugin implements SparkPlugin {
     /** The folders with which this driver started, and so its executors. */
@@ -38,6 +39,9 @@ public final class TollgatePlugin implements SparkPlugin {
         return new DriverPlugin() {
             @Override
             public Map<String, String> init(SparkContext context, PluginContext plugin) {
+                if (Settings.isShadow(plugin.conf())) {
+                    return Map.of();
+                }
                 Folders folders = Settings.of(plugin.conf()).folders();
                 new ReadOnlyCopies(folders, context.hadoopConfiguration()).check(folder -> true);
                 seen = folders.all();
@@ -56,6 +60,9 @@ public final class TollgatePlugin implements SparkPlugin {
         return new ExecutorPlugin() {
             @Override
             public void init(PluginContext plugin, Map<String, String> fromDriver) {
+                if (Settings.isShadow(plugin.conf())) {
+                    return;
+                }
                 Settings settings = Settings.of(plugin.conf());
                 List<String> here = settings.sites().values().stream()
                         .filter(site -> site.has(plugin.hostname()))

@@ -8,7 +8,11 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sends SQL to a {@link Driver} in a process of its own. */
 final class Analyst implements AutoCloseable {
-    record Request(String label, String sql) {}
+    /**
+     * @param properties Spark's local properties, for this statement alone
+     * @param dueS it is cancelled after this long, unless that is 0
+     */
+    record Request(String label, String sql, Map<String, String> properties, int dueS) {}
 
     /**
      * @param error empty if it succeeded
@@ -36,7 +40,11 @@ final class Analyst implements AutoCloseable {
     }
 
     CompletableFuture<Reply> send(String label, String sql) {
-        return driver.send(label, new Request(label, sql), Reply.class);
+        return send(new Request(label, sql, Map.of(), 0));
+    }
+
+    CompletableFuture<Reply> send(Request request) {
+        return driver.send(request.label(), request, Reply.class);
     }
 
     List<String> rows(String sql) {

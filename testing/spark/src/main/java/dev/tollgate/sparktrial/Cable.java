@@ -5,7 +5,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import org.apache.commons.io.IOUtils;
 
@@ -14,6 +17,7 @@ final class Cable {
     private final URI node;
     private final ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
     private final Set<Socket> callers = new HashSet<>();
+    private final List<String> requests = new ArrayList<>();
     private boolean cut;
 
     Cable(String nodeUrl) throws IOException {
@@ -45,6 +49,21 @@ final class Cable {
         cut = false;
     }
 
+    /** The first line of each GET and HEAD since this was last asked. */
+    synchronized List<String> takeRequests() {
+        List<String> taken = List.copyOf(requests);
+        requests.clear();
+        return taken;
+    }
+
+    /** A caller waits for each answer, so a request begins a packet. */
+    private synchronized void note(byte[] packet, int length) {
+        String start = new String(packet, 0, Math.min(length, 1000), StandardCharsets.ISO_8859_1);
+        if (start.startsWith("GET /") || start.startsWith("HEAD /")) {
+            requests.add(start.lines().findFirst().orElseThrow());
+        }
+    }
+
     private synchronized void join(Socket caller) {
         try {
             caller.setSoLinger(true, 0);
@@ -65,7 +84,11 @@ final class Cable {
         try (from;
                 to) {
             to.setTcpNoDelay(true);
-            from.getInputStream().transferTo(to.getOutputStream());
+            byte[] packet = new byte[8192];
+            for (int length; (length = from.getInputStream().read(packet)) >= 0; ) {
+                note(packet, length);
+                to.getOutputStream().write(packet, 0, length);
+            }
         } catch (IOException broken) {
             // Both ends are closed, which is how each learns of it.
         }

@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 /** Delta's commands find the files to rewrite by {@code input_file_name()}, and write without Spark's own command. */
 record DeltaTables(Trial trial) {
     private static final String EXTENSIONS = "spark.sql.extensions";
-    private static final Map<String, String> DELTA = Map.of(
+    static final Map<String, String> DELTA = Map.of(
             EXTENSIONS,
             "io.delta.sql.DeltaSparkSessionExtension",
             "spark.sql.catalog.spark_catalog",
@@ -20,7 +20,7 @@ record DeltaTables(Trial trial) {
 
     private static final String SOME = "SELECT id, weight_kg FROM shipments WHERE day = 1 AND weight_kg > ";
     private static final String CONTENTS = "SELECT count(*), sum(id), sum(weight_kg) FROM parcels";
-    private static final List<String> CHANGES = List.of(
+    static final List<String> CHANGES = List.of(
             "INSERT INTO parcels VALUES (-1, 1)",
             "DELETE FROM parcels WHERE weight_kg = 995",
             "UPDATE parcels SET weight_kg = 0 WHERE id % 2 = 0",

@@ -3,7 +3,6 @@ package dev.tollgate.sparktrial;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** Runs the statements, shows each placement, result and bill, and checks them. */
@@ -42,14 +41,7 @@ record Demo(Trial trial) {
         String sql = statement.sql(DAY);
         System.out.println("\n== " + statement.name() + "\n" + sql);
         LinkMeter meter = new LinkMeter();
-        meter.sample(trial.estate);
-        CompletableFuture<Analyst.Reply> running = analyst.send(statement.name(), sql);
-        do {
-            Thread.sleep(50);
-            meter.sample(trial.estate);
-        } while (!running.isDone());
-        meter.sample(trial.estate);
-        Analyst.Reply reply = running.join();
+        Analyst.Reply reply = meter.watch(trial.estate, () -> analyst.send(statement.name(), sql));
         Bill bill = trial.estate.bill(statement.name());
         bill.placements().forEach(line -> System.out.println("   placed  " + line));
         reply.rows().stream().limit(ROWS_SHOWN).forEach(row -> System.out.println("   row     " + row));

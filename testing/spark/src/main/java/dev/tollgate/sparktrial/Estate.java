@@ -1,6 +1,7 @@
 package dev.tollgate.sparktrial;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -29,8 +30,8 @@ final class Estate {
     /** The cheapest way from sin to fra is through iad. */
     static final Map<String, Double> USD_PER_GB = Map.of("fra iad", 0.02, "iad sin", 0.05, "fra sin", 0.12);
 
-    /** As relays have by default. Without it, a reserved rate is also a ceiling, which a trial can check. */
-    final boolean hasSpare;
+    /** For trials that catch transfers halfway, or check each link against its reserved rate. */
+    static final Map<String, ?> NO_SPARE = Map.of("spare_up_to", 0);
 
     private final Processes processes;
     private final List<Lake.Folder> tables;
@@ -38,10 +39,20 @@ final class Estate {
     private final List<JsonNode> events = new ArrayList<>();
     private SecureNodes secure;
 
+    /** As relays have by default. Without it, a reserved rate is also a ceiling, which a trial can check. */
+    boolean hasSpare;
+
     /** {@code rttMs} 0 leaves the emulated WAN out. */
-    Estate(Processes processes, Lake lake, double gbps, int rttMs, Map<String, Double> usdPerGb, boolean hasSpare)
+    Estate(
+            Processes processes,
+            List<Lake.Folder> tables,
+            double gbps,
+            int rttMs,
+            Map<String, Double> usdPerGb,
+            Map<String, ?> relayOptions)
             throws IOException {
-        this(processes, lake.folders(), gbps, rttMs, usdPerGb, CORES, hasSpare);
+        this(processes, tables, gbps, link -> rttMs, usdPerGb, CORES);
+        expose(relayOptions);
         tollgate(
                 "up",
                 "--topology",
@@ -57,11 +68,31 @@ final class Estate {
 
     /** With TLS and tokens, and room for many statements at once. It has no emulated WAN. */
     static Estate secure(Processes processes, List<Lake.Folder> tables) throws Exception {
-        Estate estate = new Estate(processes, tables, 100, 0, USD_PER_GB, 1000, true);
-        estate.secure = new SecureNodes(processes, estate.dir);
+        Estate estate = new Estate(processes, tables, 100, link -> 0, USD_PER_GB, 1000);
+        estate.expose(Map.of());
+        estate.secure = SecureNodes.onLoopback(processes, estate.dir);
         for (JsonNode node : estate.nodes(".*", ".*")) {
             estate.secure.awaitHealth(node.get("url").asText());
         }
+        return estate;
+    }
+
+    /** With TLS and tokens, and its replicas at fra. Only programs in that network can reach it. */
+    static Estate far(Processes processes, List<Lake.Folder> tables, FarNetwork network) throws Exception {
+        Estate estate = new Estate(
+                processes,
+                tables,
+                FarNetwork.MBIT / 1e3,
+                FarNetwork.RTT_MS::get,
+                FarNetwork.USD_PER_GB,
+                FarTrial.CORES);
+        estate.expose(Map.of());
+        estate.secure = new SecureNodes(
+                processes,
+                estate.dir,
+                Namespaces.SUBNET,
+                network::enter,
+                List.of("--cells=1", "--replicas=3", "--replica-sites=all=fra,fra,fra"));
         return estate;
     }
 
@@ -69,12 +100,10 @@ final class Estate {
             Processes processes,
             List<Lake.Folder> tables,
             double gbps,
-            int rttMs,
+            Function<String, Integer> rttMs,
             Map<String, Double> usdPerGb,
-            int cores,
-            boolean hasSpare)
+            int cores)
             throws IOException {
-        this.hasSpare = hasSpare;
         this.processes = processes;
         this.tables = tables;
         dir = Files.createTempDirectory(processes.folder, "tollgate");
@@ -90,31 +119,13 @@ final class Estate {
                         "usd_per_gb",
                         usd,
                         "rtt_ms",
-                        Math.max(1, rttMs))));
+                        Math.max(1, rttMs.apply(ends)))));
         List<?> sites = usdPerGb.keySet().stream()
                 .flatMap(ends -> Stream.of(ends.split(" ")))
                 .distinct()
                 .sorted()
                 .map(site -> Map.of("name", site, "region", "world", "servers", 1, "cores_per_server", cores))
                 .toList();
-        List<Object> folders = new ArrayList<>();
-        for (Lake.Folder table : tables) {
-            Files.createDirectories(table.path());
-        }
-        for (String site : Lake.SITES) {
-            Files.createDirectories(scratch(site));
-            folders.add(Map.of(
-                    "name", "spark-scratch", "site", site, "path", scratch(site).toString()));
-            tables.stream()
-                    .filter(folder -> folder.sites().contains(site))
-                    .forEach(folder -> folders.add(Map.of(
-                            "name",
-                            folder.name(),
-                            "site",
-                            site,
-                            "path",
-                            folder.path().toString())));
-        }
         Processes.JSON.writeValue(
                 dir.resolve("topology.json").toFile(),
                 Map.of(
@@ -124,10 +135,25 @@ final class Estate {
                         links,
                         "tenants",
                         List.of(Map.of("name", SMALL_TENANT, "max_cores", 2))));
+    }
 
-        Processes.JSON.writeValue(
-                dir.resolve("expose.json").toFile(),
-                hasSpare ? Map.of("folders", folders) : Map.of("folders", folders, "spare_up_to", 0));
+    private void expose(Map<String, ?> options) throws IOException {
+        hasSpare = !options.equals(NO_SPARE);
+        List<Lake.Folder> all = new ArrayList<>(tables);
+        Lake.SITES.forEach(site -> all.add(new Lake.Folder("spark-scratch", scratch(site), List.of(site))));
+        ObjectNode exposed = Processes.JSON.valueToTree(options);
+        for (Lake.Folder folder : all) {
+            Files.createDirectories(folder.path());
+            folder.sites()
+                    .forEach(site -> exposed.withArray("folders")
+                            .addObject()
+                            .put("name", folder.name())
+                            .put("site", site)
+                            .put("path", folder.path().toString())
+                            .putArray("tenants")
+                            .add("*"));
+        }
+        Processes.JSON.writeValue(dir.resolve("expose.json").toFile(), exposed);
     }
 
     void tollgate(Object... arguments) {

@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Reads the emulated WAN's counters while a statement runs. */
 final class LinkMeter {
@@ -18,7 +20,19 @@ final class LinkMeter {
 
     private final List<Sample> samples = new ArrayList<>();
 
-    void sample(Estate estate) throws IOException {
+    /** Samples from before the statement is sent until after it has ended. */
+    Analyst.Reply watch(Estate estate, Supplier<CompletableFuture<Analyst.Reply>> send) throws Exception {
+        sample(estate);
+        CompletableFuture<Analyst.Reply> running = send.get();
+        do {
+            Thread.sleep(50);
+            sample(estate);
+        } while (!running.isDone());
+        sample(estate);
+        return running.join();
+    }
+
+    private void sample(Estate estate) throws IOException {
         samples.add(new Sample(System.nanoTime(), estate.carried(), System.nanoTime()));
     }
 
@@ -27,6 +41,26 @@ final class LinkMeter {
         samples.get(0).bytes().forEach((link, before) -> total.merge(link, -before, Long::sum));
         total.values().removeIf(bytes -> bytes == 0);
         return total;
+    }
+
+    /** No less than the time from that link's first byte to its last. */
+    double busySeconds(String link) {
+        int first = 0;
+        int last = samples.size() - 1;
+        while (first < last && isStill(link, first)) {
+            first++;
+        }
+        while (first < last && isStill(link, last - 1)) {
+            last--;
+        }
+        return (samples.get(last).answeredNanos() - samples.get(first).askedNanos()) / 1e9;
+    }
+
+    private boolean isStill(String link, int sample) {
+        return samples.get(sample)
+                .bytes()
+                .get(link)
+                .equals(samples.get(sample + 1).bytes().get(link));
     }
 
     /** The links that carried more than those rates allow, between any two samples. */

@@ -13,11 +13,17 @@ public final class Main {
     private static final List<String> MODES = List.of(
             "demo",
             "demo-short",
+            "buckets",
+            "shadow",
             "corners",
             "faults",
             "overhead",
             "sizes",
             "overload",
+            "far",
+            "far-short",
+            "far-overload",
+            "near",
             "compare",
             "compare-short",
             "scheduling",
@@ -29,13 +35,17 @@ public final class Main {
             "safety",
             "delta",
             "spare",
-            "spare-faults");
+            "spare-faults",
+            "speeds",
+            "iceberg",
+            "iceberg-short");
     private static final double GBPS = 0.1;
 
     /** So that a transfer on spare can be caught halfway. */
     private static final double SLOW_GBPS = 0.005;
 
     private static final int RTT_MS = 20;
+    private static final double SCALE = 0.3;
 
     private Main() {}
 
@@ -54,7 +64,7 @@ public final class Main {
             checks.that(false, fault.toString());
         }
         processes.endAll();
-        if (checks.passed()) {
+        if (checks.passed() && System.getenv("KEEP_LOGS") == null) {
             FileUtils.deleteQuietly(processes.folder.toFile());
         }
         System.out.println(checks.passed() ? "\nEvery check passed." : "\nFAILED. The logs are in " + processes.folder);
@@ -64,12 +74,17 @@ public final class Main {
     private static void run(String mode, Processes processes, Checks checks) throws Exception {
         switch (mode) {
             case "demo" -> new Demo(Trial.withoutSpare(processes, checks, GBPS, RTT_MS)).run(false);
+            case "buckets" -> new BucketTables(processes, checks).run();
+            case "shadow" -> new ShadowMode(new Trial(processes, checks, 100, 0)).run();
             case "corners" -> new Corners(Trial.withoutSpare(processes, checks, GBPS, RTT_MS)).run();
             case "safety" -> new Safety(Trial.withoutSpare(processes, checks, GBPS, RTT_MS)).run();
             case "delta" -> new DeltaTables(new Trial(processes, checks, 100, 0)).run();
             case "faults" -> new Faults(Trial.withoutSpare(processes, checks, GBPS, RTT_MS)).run(false);
             case "spare" -> new Demo(new Trial(processes, checks, GBPS, RTT_MS)).run(true);
             case "spare-faults" -> new Faults(new Trial(processes, checks, SLOW_GBPS, RTT_MS)).run(false);
+            case "iceberg" ->
+                new IcebergTrial(processes, checks, Double.parseDouble(FarTrial.option("SCALE", "0.1"))).run(false);
+            case "iceberg-short" -> new IcebergTrial(processes, checks, 0.01).run(true);
             case "compare" -> new Comparison(processes, checks, Comparison.Scope.fromEnvironment()).run();
             case "compare-short" -> new Comparison(processes, checks, Comparison.Scope.SHORT).run();
             case "scheduling" -> new Scheduling(new Trial(processes, checks, 100, 0)).run();
@@ -83,19 +98,24 @@ public final class Main {
                 stages.runOutages(cable);
             }
             case "leases" -> {
-                Trial trial = new Trial(processes, checks, 100, 0, Hub.USD_PER_GB);
+                Trial trial = new Trial(processes, checks, 100, 0, Hub.USD_PER_GB, Map.of());
                 Analyst analyst = trial.untimed(FaultyFileSystem.SETTINGS);
                 new Layouts(trial, analyst).run();
                 new Leases(trial, analyst).run();
                 new LostScratch(trial, analyst).run();
+                new FullSite(trial, analyst).run();
                 new Hub(trial, analyst).run();
                 new DrainedSite(trial, analyst).run();
             }
             case "kryo" -> {
-                Trial trial = new Trial(processes, checks, 100, 0, Hub.USD_PER_GB);
+                Trial trial = new Trial(processes, checks, 100, 0, Hub.USD_PER_GB, Map.of());
                 Map<String, String> settings = new HashMap<>(FaultyFileSystem.SETTINGS);
                 settings.put("spark.serializer", "org.apache.spark.serializer.KryoSerializer");
                 new Layouts(trial, trial.untimed(settings)).run();
+            }
+            case "speeds" -> {
+                Trial trial = new Trial(processes, checks, GBPS, RTT_MS);
+                new Speeds(trial, trial.untimed(Speeds.SETTINGS)).run();
             }
             case "sessions" -> new Sessions(new Trial(processes, checks, 100, 0)).run();
             case "thrift" -> {
@@ -106,6 +126,17 @@ public final class Main {
             case "sizes" -> new SizeErrors(new Trial(processes, checks, 100, 0)).run();
             // The kernel's links have no delay, so the emulated ones get next to none.
             case "overload" -> new Overload(processes, Trial.withoutSpare(processes, checks, Overload.GBPS, 1)).run();
+            case "far" ->
+                new FarStatements(new FarTrial(processes, checks, SCALE, Map.of())).run(FarStatements.SIX, true);
+            case "near" ->
+                new FarStatements(new FarTrial(processes, checks, SCALE, Map.of())).run(FarStatements.ALL, false);
+            case "far-overload" -> new FarOverload(new FarTrial(processes, checks, SCALE, Map.of())).run(60);
+            case "far-short" -> {
+                Map<String, String> settings = new HashMap<>(Processes.UNTIMED);
+                // At this scale every table would be small, and no join would read through the relays.
+                settings.put("spark.sql.autoBroadcastJoinThreshold", "64k");
+                new FarStatements(new FarTrial(processes, checks, 0.01, settings)).run("3 6 12", true);
+            }
             default -> {
                 Trial trial = Trial.withoutSpare(processes, checks, GBPS, RTT_MS);
                 new Demo(trial).run(true);

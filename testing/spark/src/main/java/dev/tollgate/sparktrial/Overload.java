@@ -42,16 +42,10 @@ record Overload(Processes processes, Trial trial) {
         Namespaces network = new Namespaces(processes, GBPS);
         SparkCluster plain = new SparkCluster(processes, network::enter, Namespaces.SUBNET);
         for (String mode : List.of("FIFO", "FAIR")) {
-            Map<String, String> settings = Map.of(
-                    "spark.scheduler.mode",
-                    mode,
-                    "spark.hadoop.fs.file.impl",
-                    LocalityFileSystem.class.getName(),
-                    // A file read from another site would be free here, so each scan waits for its own.
-                    "spark.locality.wait",
-                    "1h",
-                    "spark.sql.files.openCostInBytes",
-                    "128m");
+            Map<String, String> settings =
+                    LocalityFileSystem.settings(trial.lake.folders(), processes.folder.resolve("unpaid"));
+            settings.put("spark.scheduler.mode", mode);
+            settings.put("spark.sql.files.openCostInBytes", "128m");
             arm("plain, " + mode, plain.analyst(mode, trial.lake, settings), network::carried, right);
         }
     }

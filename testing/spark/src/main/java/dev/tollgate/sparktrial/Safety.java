@@ -38,7 +38,9 @@ record Safety(Trial trial) {
     }
 
     static void checkScratchEmptiedBy(Trial trial, Runnable end) throws Exception {
-        trial.checks.that(scratch(trial).size() > 1, "no files are in use, so their removal cannot be checked");
+        trial.checks.that(
+                scratch(trial).size() > 1,
+                "files are not in use at two sites, so their removal cannot be checked: " + scratch(trial));
         end.run();
         try {
             Processes.await("the scratch folders to empty", () -> scratch(trial).isEmpty());

@@ -1,5 +1,6 @@
 package dev.tollgate.sparktrial;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -7,54 +8,72 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** Tollgate's nodes as on real machines, with TLS and tokens. Each site's machine is a loopback address. */
+/** Tollgate's nodes as on real machines, with TLS and tokens. */
 final class SecureNodes {
     private final Path authority;
     private final Path token;
     private final SSLContext tls = SSLContext.getInstance("TLS");
 
-    /** {@code dir} has the topology and the folders to expose. */
-    SecureNodes(Processes processes, Path dir) throws Exception {
-        // The ports are fixed, so each trial takes addresses of its own.
+    /** The ports are fixed, so each trial takes loopback addresses of its own. */
+    static SecureNodes onLoopback(Processes processes, Path dir) throws Exception {
         Random random = new Random();
         String subnet = "127." + (1 + random.nextInt(250)) + "." + random.nextInt(250) + ".";
+        return new SecureNodes(processes, dir, subnet, site -> List.of(), List.of());
+    }
+
+    /**
+     * @param dir has the topology and the folders to expose
+     * @param enter gives the words that run a command at a site
+     * @param options more for {@code configure}
+     */
+    SecureNodes(
+            Processes processes, Path dir, String subnet, Function<String, List<String>> enter, List<String> options)
+            throws Exception {
         Processes.JSON.writeValue(
                 dir.resolve("hosts.json").toFile(),
                 Map.of(
+                        "reroutes",
+                        false,
                         "sites",
                         Lake.SITES.stream()
                                 .collect(Collectors.toMap(
                                         site -> site, site -> List.of(SparkCluster.host(subnet, site))))));
         Path kit = dir.resolve("cluster");
         String tollgate = processes.home.resolve("bin/tollgate").toString();
-        Processes.run(
+        List<String> configure = new ArrayList<>(List.of(
                 tollgate,
                 "configure",
                 "--topology=" + dir.resolve("topology.json"),
                 "--hosts=" + dir.resolve("hosts.json"),
                 "--expose=" + dir.resolve("expose.json"),
                 "--data-dir=" + Files.createDirectory(dir.resolve("data")),
-                "--out=" + kit);
-        try (Stream<Path> files = Files.walk(kit.resolve("hosts"))) {
-            for (Path config : files.filter(
-                            file -> file.getFileName().toString().matches(".*-\\d+\\.json"))
-                    .toList()) {
-                ProcessBuilder node = new ProcessBuilder(tollgate, "node", "--no-rehearsal", "--config=" + config)
-                        .redirectErrorStream(true)
-                        .redirectOutput(
-                                dir.resolve(config.getFileName() + ".log").toFile());
-                node.environment().put("TOLLGATE_JAVA_OPTIONS", "-Xmx1g -XX:TieredStopAtLevel=1 -XX:+UseSerialGC");
-                processes.start(node);
-            }
+                "--out=" + kit));
+        configure.addAll(options);
+        Processes.run(configure.toArray());
+        for (JsonNode node :
+                Processes.JSON.readTree(kit.resolve("cluster.json").toFile()).get("nodes")) {
+            String name = node.get("name").asText();
+            String site = node.get("site").asText();
+            Path config = kit.resolve("hosts/" + SparkCluster.host(subnet, site) + "/" + name + ".json");
+            List<String> command = new ArrayList<>(enter.apply(site));
+            command.addAll(List.of(tollgate, "node", "--no-rehearsal", "--config=" + config));
+            ProcessBuilder builder = new ProcessBuilder(command)
+                    .redirectErrorStream(true)
+                    .redirectOutput(dir.resolve(name + ".log").toFile());
+            // TLS is several times slower without the second compiler.
+            String compilers = node.get("role").asText().equals("relay") ? "" : " -XX:TieredStopAtLevel=1";
+            builder.environment().put("TOLLGATE_JAVA_OPTIONS", "-Xmx1g -XX:+UseSerialGC" + compilers);
+            processes.start(builder);
         }
         authority = kit.resolve("authority.pem");
         token = kit.resolve("operator.token");

@@ -2,6 +2,8 @@ package dev.tollgate.sparktrial;
 
 import dev.tollgate.ports.Ports;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -62,6 +64,16 @@ final class SparkCluster {
                         master));
     }
 
+    /** An application that wants only three executors would otherwise get them all from the first two workers. */
+    void awaitWorkers() throws Exception {
+        Path log = processes.folder.resolve("master.Master-" + Lake.HOME + ".log");
+        Processes.awaitStart(
+                "the workers",
+                () -> Lake.SITES.stream()
+                        .map(site -> "Registering worker " + host(site))
+                        .allMatch(Files.readString(log)::contains));
+    }
+
     void killWorker(String site) {
         Processes.kill(workers.get(site));
     }
@@ -87,8 +99,10 @@ final class SparkCluster {
     Map<String, String> settings(Map<String, String> more) {
         Map<String, String> settings = new TreeMap<>(more);
         settings.put("spark.master", master);
-        settings.put(
-                "spark.executor.extraClassPath", processes.target().resolve("classes") + ":" + processes.extension());
+        settings.merge(
+                "spark.executor.extraClassPath",
+                processes.target().resolve("classes") + ":" + processes.extension(),
+                (given, own) -> own + ":" + given);
         settings.putIfAbsent("spark.executor.extraJavaOptions", "-XX:+UseSerialGC");
         return settings;
     }

@@ -10,6 +10,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.scheduler.SparkListenerTaskEnd;
+import org.apache.spark.scheduler.SparkListenerTaskStart;
 
 /** What Spark itself says of each statement's tasks. */
 final class TaskLog extends SparkListener {
@@ -42,6 +43,7 @@ final class TaskLog extends SparkListener {
     }
 
     private final SparkContext context;
+    private final Map<Long, String> running = new ConcurrentHashMap<>();
     private final Map<Integer, String> labelsByStage = new ConcurrentHashMap<>();
     private final Map<String, List<SparkListenerTaskEnd>> tasksByLabel = new ConcurrentHashMap<>();
 
@@ -56,7 +58,17 @@ final class TaskLog extends SparkListener {
     }
 
     @Override
+    public void onTaskStart(SparkListenerTaskStart task) {
+        running.put(task.taskInfo().taskId(), task.taskInfo().host());
+    }
+
+    List<String> running() {
+        return List.copyOf(running.values());
+    }
+
+    @Override
     public void onTaskEnd(SparkListenerTaskEnd task) {
+        running.remove(task.taskInfo().taskId());
         tasksByLabel
                 .computeIfAbsent(labelsByStage.get(task.stageId()), label -> new CopyOnWriteArrayList<>())
                 .add(task);

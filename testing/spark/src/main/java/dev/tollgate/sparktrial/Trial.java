@@ -14,20 +14,21 @@ final class Trial {
     final SparkCluster spark;
 
     Trial(Processes processes, Checks checks, double gbps, int rttMs) throws IOException {
-        this(processes, checks, gbps, rttMs, Estate.USD_PER_GB);
-    }
-
-    /** {@code usdPerGb} has a link for each two sites that it names. */
-    Trial(Processes processes, Checks checks, double gbps, int rttMs, Map<String, Double> usdPerGb) throws IOException {
-        this(processes, checks, gbps, rttMs, usdPerGb, true);
+        this(processes, checks, gbps, rttMs, Estate.USD_PER_GB, Map.of());
     }
 
     static Trial withoutSpare(Processes processes, Checks checks, double gbps, int rttMs) throws IOException {
-        return new Trial(processes, checks, gbps, rttMs, Estate.USD_PER_GB, false);
+        return new Trial(processes, checks, gbps, rttMs, Estate.USD_PER_GB, Estate.NO_SPARE);
     }
 
-    private Trial(
-            Processes processes, Checks checks, double gbps, int rttMs, Map<String, Double> usdPerGb, boolean hasSpare)
+    /** {@code usdPerGb} has a link for each two sites that it names. */
+    Trial(
+            Processes processes,
+            Checks checks,
+            double gbps,
+            int rttMs,
+            Map<String, Double> usdPerGb,
+            Map<String, ?> relayOptions)
             throws IOException {
         this.processes = processes;
         this.checks = checks;
@@ -37,7 +38,7 @@ final class Trial {
         reference = Analyst.reference(processes);
         lake.generate(reference);
         spark = new SparkCluster(processes, Lake.readOnly(lake.copied()));
-        estate = new Estate(processes, lake, gbps, rttMs, usdPerGb, hasSpare);
+        estate = new Estate(processes, lake.folders(), gbps, rttMs, usdPerGb, relayOptions);
     }
 
     /** A driver with the extension, which starts on less processor time and runs more slowly. */

@@ -76,6 +76,9 @@ public final class Executors {
         this.settings = settings;
         request = new ExecutorRequest(context);
         scheduling = new SiteScheduling(context, () -> hosts(usable()));
+        if (!settings.shadow()) {
+            scheduling.start();
+        }
     }
 
     public Pins pins() {

@@ -1,6 +1,7 @@
 package dev.tollgate.spark.executors;
 
 import dev.tollgate.spark.plan.Scala;
+import dev.tollgate.spark.relay.UpcomingReads;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +20,7 @@ import scala.jdk.javaapi.CollectionConverters;
 public final class PinnedRdd<T> extends RDD<T> {
     private static final long serialVersionUID = 1;
 
-    private record Lane(int index, List<Partition> parents) implements Partition {}
+    private record Lane(int index, List<Partition> parents, UpcomingReads reads) implements Partition {}
 
     private static final class Lanes<T> extends NarrowDependency<T> {
         private static final long serialVersionUID = 1;
@@ -74,8 +75,11 @@ public final class PinnedRdd<T> extends RDD<T> {
     public Partition[] getPartitions() {
         Partition[] parents = lanes.rdd().partitions();
         return IntStream.range(0, lanes.count)
-                .mapToObj(lane ->
-                        new Lane(lane, lanes.of(lane).mapToObj(i -> parents[i]).toList()))
+                .mapToObj(lane -> {
+                    List<Partition> own =
+                            lanes.of(lane).mapToObj(i -> parents[i]).toList();
+                    return new Lane(lane, own, new UpcomingReads(lanes.rdd(), own));
+                })
                 .toArray(Partition[]::new);
     }
 
@@ -87,6 +91,7 @@ public final class PinnedRdd<T> extends RDD<T> {
     @Override
     public scala.collection.Iterator<T> compute(Partition lane, TaskContext task) {
         pin.check();
+        ((Lane) lane).reads().begin(task);
         LongAccumulator total = cpuNanos;
         if (total != null) {
             long startNanos = threadCpuNanos();

@@ -39,6 +39,9 @@ final class SiteScheduling extends SparkListener {
     SiteScheduling(SparkContext context, Supplier<List<String>> usableHosts) {
         this.context = context;
         this.usableHosts = usableHosts;
+    }
+
+    void start() {
         OVERRIDES.forEach(context.conf()::set);
         // On the shared queue, any slow listener could make Spark drop its events.
         context.listenerBus().addToQueue(this, "tollgate");

@@ -3,15 +3,18 @@ package dev.tollgate.spark.executors;
 import dev.tollgate.spark.settings.Settings;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.TaskInfo;
@@ -26,6 +29,9 @@ public final class Slots implements AutoCloseable {
 
     /** A killed task ends at its next row. One on a host that has gone silent must not hold its statement up for minutes. */
     private static final Duration KILL_PATIENCE = Duration.ofSeconds(10);
+
+    /** How long tasks get to end by themselves, once their cores have been taken back. */
+    private static final Duration GRACE = Duration.ofSeconds(1);
 
     private static final long POLL_MS = 20;
     private static final Map<String, Slots> OPEN = new ConcurrentHashMap<>();
@@ -42,15 +48,17 @@ public final class Slots implements AutoCloseable {
     final Settings.Site site;
 
     final String id;
-    private final int count;
+    private final IntSupplier count;
     private final Supplier<Duration> timeLeft;
     private final List<Started> running = new ArrayList<>();
+    private final Set<Long> killed = new HashSet<>();
     private boolean full;
     private volatile boolean lapsed;
     private volatile boolean repeatable;
+    private long fittedNanos = System.nanoTime();
 
-    /** Tasks run only while {@code timeLeft} is positive. End with {@link #awaitLastTask}. */
-    public Slots(Settings.Site site, int count, Supplier<Duration> timeLeft) {
+    /** Tasks run only while {@code timeLeft} is positive. If {@code count} can change, {@link #follow} it. End with {@link #awaitLastTask}. */
+    public Slots(Settings.Site site, IntSupplier count, Supplier<Duration> timeLeft) {
         this.site = site;
         this.count = count;
         this.timeLeft = timeLeft;
@@ -60,7 +68,7 @@ public final class Slots implements AutoCloseable {
     }
 
     /** For tasks that write only scratch files. One that its executor has stopped may run again while the lease is held. */
-    public static Slots repeatable(Settings.Site site, int count, Supplier<Duration> timeLeft) {
+    public static Slots repeatable(Settings.Site site, IntSupplier count, Supplier<Duration> timeLeft) {
         Slots slots = new Slots(site, count, timeLeft);
         slots.repeatable = true;
         return slots;
@@ -68,7 +76,7 @@ public final class Slots implements AutoCloseable {
 
     /** For the short jobs that no query covers, which read footers and delete scratch files. */
     public static <T> T forChore(SparkContext context, Pin pin, Supplier<T> job) {
-        Slots slots = repeatable(pin.site(), pin.cores(), () -> CHORE_TIME);
+        Slots slots = repeatable(pin.site(), pin::cores, () -> CHORE_TIME);
         try (slots) {
             return slots.during(context, job);
         } finally {
@@ -114,8 +122,37 @@ public final class Slots implements AutoCloseable {
         }
     }
 
+    /** Starts tasks on cores that have come, and kills the newest repeatable tasks on those that have gone. Spark runs them again later. */
+    public void follow(SparkContext context) {
+        if (wereFull() && hasFree()) {
+            context.schedulerBackend().reviveOffers();
+        }
+        // Spark calls this class under its scheduler's lock, so it must not be called under this one's.
+        toKill(System.nanoTime()).forEach(task -> context.killTaskAttempt(task, true, "Tollgate took its core back"));
+    }
+
+    synchronized List<Long> toKill(long nowNanos) {
+        int allowed = count.getAsInt();
+        if (inUse() <= allowed) {
+            fittedNanos = nowNanos;
+        }
+        if (nowNanos - fittedNanos < GRACE.toNanos()) {
+            return List.of();
+        }
+        if (!repeatable) {
+            // A killed task may commit all the same, and Spark would run it again. So the whole job must stop instead.
+            lapse();
+            return List.of();
+        }
+        return running.stream()
+                .skip(allowed)
+                .map(started -> started.task.taskId())
+                .filter(killed::add)
+                .toList();
+    }
+
     synchronized boolean hasFree() {
-        full = inUse() >= count;
+        full = inUse() >= count.getAsInt();
         return !full && !lapsed && isLeased();
     }
 
@@ -123,7 +160,7 @@ public final class Slots implements AutoCloseable {
         lapsed = !repeatable;
     }
 
-    /** Whether an executor has taken the lease for lost. Its holder must too, since a task that ran again could write twice. */
+    /** Whether a task had to stop. Its holder must then take the lease for lost, since a task that ran again could write twice. */
     public boolean haveLapsed() {
         return lapsed;
     }

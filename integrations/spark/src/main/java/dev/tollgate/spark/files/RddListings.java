@@ -1,6 +1,7 @@
 package dev.tollgate.spark.files;
 
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.executors.InlineBroadcasts;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Scala;
@@ -13,7 +14,6 @@ import org.apache.hadoop.mapred.JobConf;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkContext$;
 import org.apache.spark.broadcast.Broadcast;
-import org.apache.spark.broadcast.TorrentBroadcastFactory;
 import org.apache.spark.deploy.SparkHadoopUtil;
 import org.apache.spark.deploy.SparkHadoopUtil$;
 import org.apache.spark.internal.io.HadoopMapRedWriteConfigUtil;
@@ -45,8 +45,12 @@ final class RddListings {
         }
     }
 
-    /** One of the new API broadcasts its settings when it is made. */
-    private static final class NewApi extends TorrentBroadcastFactory {
+    /** One of the new API broadcasts its settings when it is made. Spark has one factory, so this is the inlining one too. */
+    private static final class NewApi extends InlineBroadcasts {
+        NewApi(SparkContext context) {
+            super(context);
+        }
+
         @Override
         public <T> Broadcast<T> newBroadcast(T value, boolean local, long id, boolean serialized, ClassTag<T> type) {
             if (value instanceof SerializableConfiguration settings
@@ -70,7 +74,7 @@ final class RddListings {
             if (!(SparkHadoopUtil.get() instanceof OldApi)) {
                 FieldUtils.writeDeclaredStaticField(SparkHadoopUtil$.class, "instance", new OldApi(), true);
             }
-            FieldUtils.writeField(context.env().broadcastManager(), "broadcastFactory", new NewApi(), true);
+            FieldUtils.writeField(context.env().broadcastManager(), "broadcastFactory", new NewApi(context), true);
         });
     }
 

@@ -1,6 +1,7 @@
 package dev.tollgate.spark.plan;
 
 import dev.tollgate.spark.PlacementException;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -13,6 +14,10 @@ import org.apache.spark.sql.catalyst.plans.logical.LocalRelation;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.OneRowRelation;
 import org.apache.spark.sql.catalyst.plans.logical.Range;
+import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
+import org.apache.spark.sql.connector.catalog.CatalogPlugin;
+import org.apache.spark.sql.connector.catalog.Table;
+import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.execution.ExternalRDD;
 import org.apache.spark.sql.execution.LogicalRDD;
 import org.apache.spark.sql.execution.SparkPlan;
@@ -25,6 +30,8 @@ import org.apache.spark.sql.execution.datasources.InMemoryFileIndex;
 import org.apache.spark.sql.execution.datasources.InsertIntoDataSourceCommand;
 import org.apache.spark.sql.execution.datasources.LogicalRelation;
 import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.execution.datasources.v2.DataSourceV2ScanRelation;
 import org.apache.spark.sql.execution.datasources.v2.V1FallbackWriters;
 import org.apache.spark.sql.execution.streaming.MetadataLogFileIndex;
 import scala.runtime.BoxedUnit;
@@ -34,9 +41,13 @@ import scala.runtime.BoxedUnit;
  * while Spark is still planning, so it is refused before Spark calls it. {@link Steps} has the lists for a physical plan.
  */
 public final class AllowList {
+    /** Named as text, since Iceberg is not on every class path. */
+    public static final String ICEBERG_CATALOG = "dev.tollgate.spark.iceberg.CheckedCatalog";
+
     /** None of them has procedures, which Spark calls during analysis. */
     private static final Set<String> CATALOGS = Set.of(
             "builtin",
+            ICEBERG_CATALOG,
             "org.apache.spark.sql.delta.catalog.DeltaCatalog",
             "org.apache.spark.sql.execution.datasources.v2.jdbc.JDBCTableCatalog");
 
@@ -104,6 +115,13 @@ public final class AllowList {
             .flatMap(names -> names)
             .collect(Collectors.toSet());
 
+    /** Those that may change an Iceberg table's rows. {@code IcebergWrite} checks and runs them. */
+    private static final Set<String> ICEBERG_WRITES =
+            named("datasources.v2", """
+            AppendDataExec DeleteFromTableExec OverwriteByExpressionExec OverwritePartitionsDynamicExec ReplaceDataExec
+            TruncateTableExec WriteDeltaExec
+            """).collect(Collectors.toSet());
+
     private AllowList() {}
 
     public static boolean hasCatalog(String className) {
@@ -149,6 +167,32 @@ public final class AllowList {
         return name.startsWith("org.apache.spark.sql.delta.") || name.startsWith("io.delta.");
     }
 
+    public static boolean isIcebergs(Table table) {
+        return table instanceof RowLevelOperationTable changed
+                ? isIcebergs(changed.table())
+                : table.getClass().getName().startsWith("org.apache.iceberg.spark.source.");
+    }
+
+    /** The Iceberg table whose rows a known command changes. Spark leaves a write's table in its logical plan. */
+    public static Optional<Table> icebergTarget(SparkPlan command) {
+        if (!ICEBERG_WRITES.contains(command.getClass().getName())) {
+            return Optional.empty();
+        }
+        Object target = command.logicalLink().isDefined()
+                        && command.logicalLink().get() instanceof V2WriteCommand write
+                        && write.table() instanceof DataSourceV2Relation written
+                ? written.table()
+                : command.productElement(0);
+        return target instanceof Table table && isIcebergs(table) ? Optional.of(table) : Optional.empty();
+    }
+
+    /** Whether it is a command of that catalog's, which checks what it is asked to do. */
+    public static boolean goesToIcebergCatalog(SparkPlan command) {
+        return command.productIterator()
+                .exists(field -> field instanceof CatalogPlugin
+                        && field.getClass().getName().equals(ICEBERG_CATALOG));
+    }
+
     private static void check(Object part, Set<String> known) {
         if (!known.contains(part.getClass().getName()) && !isDeltas(part)) {
             throw new PlacementException(
@@ -162,6 +206,12 @@ public final class AllowList {
         if (leaf instanceof LogicalRelation source) {
             return source.relation() instanceof HadoopFsRelation files
                     && (FILE_INDEXES.contains(files.location().getClass()) || isDeltas(files.location()));
+        }
+        if (leaf instanceof DataSourceV2ScanRelation ofSubquery) {
+            return isKnownSource(ofSubquery.relation());
+        }
+        if (leaf instanceof DataSourceV2Relation source) {
+            return isIcebergs(source.table());
         }
         return SOURCES_WITHOUT_FILES.contains(leaf.getClass())
                 || leaf instanceof LeafNodeWithoutStats

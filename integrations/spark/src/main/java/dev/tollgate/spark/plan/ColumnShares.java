@@ -39,6 +39,11 @@ public final class ColumnShares {
 
     /** For another format, all the bytes. */
     public long bytesRead(Shard shard) {
+        TableSource source = shard.scan().source();
+        if (source != null) {
+            long dataBytes = shard.bytes() - shard.deleteBytes();
+            return (long) (source.columnShare() * dataBytes) + shard.deleteBytes() + FOOTER_BYTES * shard.fileCount();
+        }
         if (!(shard.scan().step.relation().fileFormat() instanceof ParquetFileFormat)) {
             return shard.bytes();
         }

@@ -71,7 +71,9 @@ public final class Cutter {
     private List<Fragment> cut(SparkPlan whole, Need need) {
         Plans.nodes(whole).forEach(Steps::check);
         SparkPlan plan = withLimitsPushedDown(whole);
-        add(kindOf(plan, need), plan, need);
+        boolean writesAbroad =
+                plan instanceof WriteExec write && !write.writer.site().equals(folders.home());
+        add(writesAbroad ? Kind.WHOLE : kindOf(plan, need), plan, need);
         return made;
     }
 
@@ -85,9 +87,11 @@ public final class Cutter {
         List<Shard> shards =
                 fragment.scans.stream().flatMap(scan -> scan.shards().stream()).toList();
         if (kind == Kind.SPLIT && !shards.isEmpty()) {
-            for (Shard shard : shards) {
-                fragment.parts.add(new Fragment.Part(List.of(shard), constants, constants.and(of(plan, shard))));
-            }
+            shards.stream()
+                    .filter(Shard::hasRows)
+                    .map(Shard::withDeletes)
+                    .forEach(
+                            own -> fragment.parts.add(new Fragment.Part(own, constants, constants.and(of(plan, own)))));
             fragment.interleaving = need == Need.ROWS ? null : new Interleaving(fragment.scans.get(0), folders);
         } else {
             fragment.parts.add(new Fragment.Part(shards, constants, constants.and(of(plan))));
@@ -110,6 +114,8 @@ public final class Cutter {
                 && !Steps.holdsObjects(step)
                 && (!isRepeatable(shuffle) || kindOf(shuffle.child(), below) != Kind.FINAL)) {
             fragment.feed(shuffle.child(), shared(shuffle, below));
+        } else if (step instanceof WriteExec write && fragment.kind == Kind.WHOLE && !runsBesideTable(write)) {
+            fragment.feed(write.child, add(kindOf(write.child, below), write.child, below));
         } else if (step instanceof FileSourceScanExec) {
             Scan scan = scan(step);
             scan.keepsPartitions |= need != Need.ROWS && fragment.kind != Kind.SPLIT;
@@ -119,6 +125,22 @@ public final class Cutter {
         } else {
             Plans.children(step).forEach(child -> visit(fragment, child, below));
         }
+    }
+
+    /** Whether most of a write's input is at its table's site, and all its query can run there. If not, the rows come by way of the driver's. */
+    private boolean runsBesideTable(WriteExec write) {
+        String site = write.writer.site();
+        List<SparkPlan> steps = new ArrayList<>();
+        List<Residency> inputs = new ArrayList<>(List.of(constants));
+        gather(write.child, steps, inputs);
+        long lead = steps.stream()
+                .filter(FileSourceScanExec.class::isInstance)
+                .flatMap(step -> scan(step).shards().stream())
+                .mapToLong(shard -> shard.folder().sites().contains(site) ? shard.bytes() : -shard.bytes())
+                .sum();
+        return lead > 0
+                && canMove(write.child)
+                && Residency.all(inputs.stream()).allows(site);
     }
 
     /** The fragment that makes the exchange's input. */
@@ -282,14 +304,14 @@ public final class Cutter {
         return residency;
     }
 
-    /** For the rows that a split fragment's step makes of one shard. */
-    private Residency of(SparkPlan step, Shard shard) {
+    /** For the rows that a split fragment's step makes of one shard and its delete files. */
+    private Residency of(SparkPlan step, List<Shard> read) {
         if (step instanceof FileSourceScanExec) {
-            return Residency.of(shard.folder());
+            return Residency.all(read.stream().map(shard -> Residency.of(shard.folder())));
         }
         return step instanceof BroadcastExchangeExec
                 ? of(step)
-                : after(step, Plans.children(step).stream().map(child -> of(child, shard)));
+                : after(step, Plans.children(step).stream().map(child -> of(child, read)));
     }
 
     private static Residency after(SparkPlan step, Stream<Residency> inputs) {

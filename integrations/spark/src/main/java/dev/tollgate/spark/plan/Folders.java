@@ -75,11 +75,28 @@ public record Folders(List<Folder> all, String home) {
 
     /** Refuses a write that this driver cannot make, or that would free rows of their residency. */
     public void checkWrite(Path table, Residency rows) {
-        List<Folder> folders = around(table);
-        if (folders.isEmpty()) {
+        if (around(table).isEmpty()) {
             throw unknown(table);
         }
         checkChange(table);
+        checkKept(table, rows);
+    }
+
+    /** The one site that keeps all the files under a path. Another copy would lack the new ones. */
+    public String onlySite(Path path) {
+        List<String> sites = Stream.concat(Stream.of(of(path)), changedUnder(path).stream())
+                .flatMap(folder -> folder.sites().stream())
+                .distinct()
+                .toList();
+        if (sites.size() > 1) {
+            throw new PlacementException(
+                    path + " is kept at " + sites + ", and Tollgate adds files only to a path that one site keeps.");
+        }
+        return sites.get(0);
+    }
+
+    /** Refuses a write that would free rows of their residency. */
+    public void checkKept(Path table, Residency rows) {
         for (Folder folder : changedUnder(table)) {
             if (!rows.isKeptBy(folder)) {
                 throw new PlacementException(rows + " They cannot be written to " + folder.name()
@@ -161,6 +178,7 @@ public record Folders(List<Folder> all, String home) {
      * A file that is given by its name is read, or else its RDD fails.
      */
     public void checkRddPath(Path pattern, Configuration conf) {
+        Buckets.checkRdd(pattern);
         for (Folder folder : abroadMatching(pattern).toList()) {
             checkKeptAtHome(new Path(folder.path()));
             if (!isFile(pattern, conf)) {

@@ -20,7 +20,7 @@ public final class Fragment {
     }
 
     /**
-     * What is placed together: one shard of a split fragment, or the whole of any other.
+     * What is placed together: one shard of a split fragment with its delete files, or the whole of any other.
      *
      * @param steps where the values that its steps hold as constants may go
      * @param output where its rows may go
@@ -50,12 +50,17 @@ public final class Fragment {
         return parts;
     }
 
+    /** The only site that can run it, if it writes a table that is not at the driver's. */
+    public @Nullable String writesAt() {
+        return kind == Kind.WHOLE && plan instanceof WriteExec write ? write.writer.site() : null;
+    }
+
     /** Null unless it is split, and the steps above need plain Spark's partitions. */
     public @Nullable Interleaving interleaving() {
         return interleaving;
     }
 
-    /** Those whose rows it reads. Outside a final fragment, all are broadcasts. */
+    /** Those whose rows it reads. Outside a final fragment, all are sent to its site. */
     public Set<Fragment> feeds() {
         return feeds;
     }

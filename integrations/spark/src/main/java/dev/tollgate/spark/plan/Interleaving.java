@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import org.apache.spark.Partition;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
 
@@ -22,8 +21,8 @@ public final class Interleaving {
     private final List<List<Folder>> order = new ArrayList<>();
 
     Interleaving(Scan scan, Folders folders) {
-        for (Partition partition : scan.readAll(Map.of()).inputRDD().partitions()) {
-            List<PartitionedFile> splits = List.of(((FilePartition) partition).files());
+        for (FilePartition partition : scan.plainPartitions()) {
+            List<PartitionedFile> splits = List.of(partition.files());
             List<Folder> homes =
                     splits.stream().map(split -> folders.of(split.toPath())).toList();
             List<Folder> own = new ArrayList<>();

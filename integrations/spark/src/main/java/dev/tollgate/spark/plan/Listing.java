@@ -105,6 +105,9 @@ public final class Listing {
 
     /** Refuses a scan of those files, if they may not be all. */
     void check(List<Path> scanned, Set<Folder> seen) {
+        if (seen.stream().anyMatch(folder -> Buckets.hold(new Path(folder.path())))) {
+            given().filter(path -> isPattern(path.toString())).forEach(Buckets::checkPattern);
+        }
         if (folders.all().stream().noneMatch(folders::isAbroad)) {
             return;
         }

@@ -27,7 +27,7 @@ public record Residency(List<Folder> sources) {
         return new Residency(List.of(folder));
     }
 
-    static Residency all(Stream<Residency> parts) {
+    public static Residency all(Stream<Residency> parts) {
         return new Residency(parts.flatMap(part -> part.sources.stream()).toList());
     }
 

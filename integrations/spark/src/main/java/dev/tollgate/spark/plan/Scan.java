@@ -1,5 +1,7 @@
 package dev.tollgate.spark.plan;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -9,8 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.And;
@@ -23,10 +27,12 @@ import org.apache.spark.sql.catalyst.trees.TreeNodeTag;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.FileIndex;
+import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.FileStatusWithMetadata;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
 import org.apache.spark.sql.execution.datasources.PartitionDirectory;
 import org.apache.spark.sql.types.StructType;
+import org.jspecify.annotations.Nullable;
 import scala.Option;
 import scala.collection.immutable.Seq;
 import scala.jdk.javaapi.CollectionConverters;
@@ -80,29 +86,74 @@ public final class Scan {
     boolean keepsPartitions;
 
     private final List<File> files = new ArrayList<>();
-    private final List<Shard> shards = new ArrayList<>();
+    private final Folders folders;
+    private final List<Shard> shards;
     private final Map<Path, Copy> listedCopies = new HashMap<>();
 
     Scan(FileSourceScanExec step, Folders folders) {
         this.step = step;
-        partitions(step)
+        this.folders = folders;
+        directories(step)
                 .forEachRemaining(partition -> Scala.list(partition.files())
                         .forEach(file -> files.add(new File(
                                 partition.values(),
                                 file,
                                 DeletionVector.of(file, step.relation().fileFormat(), folders)))));
+        List<Path> paths = files.stream().map(file -> file.status().getPath()).toList();
         if (!AllowList.isDeltas(step.relation().location())) {
-            files.forEach(file -> folders.checkNoLogOfStricterRows(file.status().getPath()));
+            paths.forEach(folders::checkNoLogOfStricterRows);
         }
+        shards = shardsOf(files);
+        folders.checkLinks(paths);
+        shards.forEach(shard -> folders.checkLinks(shard.deletes().stream().map(FileStatus::getPath).toList()));
+        if (source() == null) {
+            new Listing(step, folders).check(paths, byFolder(files).keySet());
+        }
+    }
+
+    /** Null if the driver listed the files. */
+    public @Nullable TableSource source() {
+        return step.relation().location() instanceof TableSource source ? source : null;
+    }
+
+    /** Those in which plain Spark would read the files. */
+    public List<FilePartition> plainPartitions() {
+        TableSource source = source();
+        return source != null ? source.plainPartitions() : partitions(readAll(Map.of()));
+    }
+
+    static List<FilePartition> partitions(FileSourceScanExec scan) {
+        return Stream.of(scan.inputRDD().partitions())
+                .map(FilePartition.class::cast)
+                .toList();
+    }
+
+    /** All that is read for those files. The folders that hold nothing but their delete files come last. */
+    List<Shard> shardsOf(List<File> chosen) {
+        TableSource source = source();
+        Map<Folder, List<FileStatus>> deletes = new TreeMap<>(Comparator.comparing(Folder::name));
+        if (source != null) {
+            chosen.stream()
+                    .flatMap(file -> source.deleteFiles(file.status()).stream())
+                    .distinct()
+                    .forEach(file -> deletes.computeIfAbsent(folders.of(file.getPath()), folder -> new ArrayList<>())
+                            .add(file));
+        }
+        List<Shard> all = new ArrayList<>();
+        byFolder(chosen)
+                .forEach((folder, own) ->
+                        all.add(new Shard(this, folder, own, requireNonNullElse(deletes.remove(folder), List.of()))));
+        deletes.forEach((folder, own) -> all.add(new Shard(this, folder, List.of(), own)));
+        return all;
+    }
+
+    private Map<Folder, List<File>> byFolder(List<File> chosen) {
         Map<Folder, List<File>> byFolder = new TreeMap<>(Comparator.comparing(Folder::name));
-        for (File file : files) {
+        for (File file : chosen) {
             byFolder.computeIfAbsent(folders.of(file.status().getPath()), folder -> new ArrayList<>())
                     .add(file);
         }
-        byFolder.forEach((folder, own) -> shards.add(new Shard(this, folder, own)));
-        List<Path> paths = files.stream().map(file -> file.status().getPath()).toList();
-        folders.checkLinks(paths);
-        new Listing(step, folders).check(paths, byFolder.keySet());
+        return byFolder;
     }
 
     /** Spark passes a tag on to each copy of a step. */
@@ -117,7 +168,7 @@ public final class Scan {
     }
 
     /** As in Spark, a subquery's value only leaves out partitions of what was listed without it. */
-    private static Iterator<PartitionDirectory> partitions(FileSourceScanExec step) {
+    private static Iterator<PartitionDirectory> directories(FileSourceScanExec step) {
         FileSourceScanExec planned = planned(step);
         var listed = planned.selectedPartitions()
                 .filePartitionIterator()

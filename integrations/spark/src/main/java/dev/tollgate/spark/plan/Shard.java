@@ -6,13 +6,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
 
-/** The files that a scan reads in one folder. */
-public record Shard(Scan scan, Folder folder, List<Scan.File> files) {
+/**
+ * The files that a scan reads in one folder.
+ *
+ * @param deletes the {@linkplain TableSource#deleteFiles delete files} among them, whose rows may be in other folders
+ */
+public record Shard(Scan scan, Folder folder, List<Scan.File> files, List<FileStatus> deletes) {
     /** Whole partitions are dealt out, so with fewer files a site could get much more than its share. */
     private static final int LEAST_FILES_TO_SPLIT = 20;
 
@@ -45,9 +50,20 @@ public record Shard(Scan scan, Folder folder, List<Scan.File> files) {
 
     /** Those that Spark makes of these files alone. */
     public List<FilePartition> partitions() {
-        return Stream.of(read(Map.of()).inputRDD().partitions())
-                .map(FilePartition.class::cast)
-                .toList();
+        return Scan.partitions(read(Map.of()));
+    }
+
+    /** What a task needs in order to give this folder's rows: its files, and then their delete files in other folders. */
+    public List<Shard> withDeletes() {
+        return scan.source() == null ? List.of(this) : scan.shardsOf(files);
+    }
+
+    public boolean hasRows() {
+        return !files.isEmpty();
+    }
+
+    public int fileCount() {
+        return files.size() + deletes.size();
     }
 
     /** Each site's partitions, in the order of the rows. */
@@ -76,7 +92,11 @@ public record Shard(Scan scan, Folder folder, List<Scan.File> files) {
     }
 
     public long bytes() {
-        return files.stream().mapToLong(Scan.File::bytes).sum();
+        return files.stream().mapToLong(Scan.File::bytes).sum() + deleteBytes();
+    }
+
+    long deleteBytes() {
+        return deletes.stream().mapToLong(FileStatus::getLen).sum();
     }
 
     public boolean canSplit() {

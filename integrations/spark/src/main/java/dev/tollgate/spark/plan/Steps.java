@@ -141,7 +141,8 @@ public final class Steps {
             ExternalRDDScanExec.class,
             CollectMetricsExec.class);
 
-    private static final Set<Class<?>> KNOWN = Stream.of(ON_EACH_SHARD, AT_ANY_SITE, BESIDE_THE_DRIVER)
+    private static final Set<Class<?>> KNOWN = Stream.of(
+                    ON_EACH_SHARD, AT_ANY_SITE, BESIDE_THE_DRIVER, Set.<Class<?>>of(WriteExec.class))
             .flatMap(Set::stream)
             .collect(Collectors.toSet());
 

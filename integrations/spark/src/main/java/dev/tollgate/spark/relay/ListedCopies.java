@@ -40,7 +40,7 @@ public record ListedCopies(Function<String, RelayClient> relays, String home, St
     /** They wait for the file system and the relays, and need little processor time. */
     private static final int THREADS = 32;
 
-    /** What must hold to read each of its files, by {@link Folder#normal} path. A folder with one copy asks for nothing. */
+    /** What must hold to read each of its files, by {@link Folder#normal} path. A folder with one copy asks for nothing, and nor does a snapshot, whose names are versions. */
     public Map<String, List<ListedFilesRdd.Wanted>> of(Shard shard) {
         Map<String, List<ListedFilesRdd.Wanted>> byDataFile = new HashMap<>();
         wanted(shard, shard.folder(), shard.paths())
@@ -61,7 +61,7 @@ public record ListedCopies(Function<String, RelayClient> relays, String home, St
 
     private Map<Path, ListedFilesRdd.Wanted> wanted(Shard shard, Folder folder, List<Path> files) {
         Map<Path, ListedFilesRdd.Wanted> wanted = new HashMap<>();
-        if (folder.hasCopies()) {
+        if (folder.hasCopies() && shard.scan().source() == null) {
             List<Copy> copies = shard.scan().listedCopies(files, unknown -> listed(folder, unknown));
             for (int i = 0; i < files.size(); i++) {
                 Path file = files.get(i);

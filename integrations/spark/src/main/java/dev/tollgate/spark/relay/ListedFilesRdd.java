@@ -6,6 +6,7 @@ import dev.tollgate.spark.plan.Folder;
 import java.io.IOException;
 import java.io.Serializable;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.lang3.function.FailableFunction;
@@ -16,6 +17,7 @@ import org.apache.spark.Partition;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.apache.spark.sql.execution.datasources.PartitionedFile;
 import org.apache.spark.util.SerializableConfiguration;
@@ -45,17 +47,21 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
     private final RDD<InternalRow> scan;
     private final SerializableConfiguration conf;
     private final Map<String, List<Wanted>> copied;
+    private final ReadPattern pattern;
 
     /**
      * {@code conf} has the scan's options.
      *
      * @param copied for each data file's {@link Folder#normal} path, those of it and its deletion vector that have several copies
+     * @param step the scan's plan, from which its reads are foreseen. Null if it may be left before its end, as under a LIMIT.
      */
-    public ListedFilesRdd(RDD<InternalRow> scan, Configuration conf, Map<String, List<Wanted>> copied) {
+    public ListedFilesRdd(
+            RDD<InternalRow> scan, Configuration conf, Map<String, List<Wanted>> copied, @Nullable FileSourceScanExec step) {
         super(scan, scan.elementClassTag());
         this.scan = scan;
         this.conf = new SerializableConfiguration(conf);
         this.copied = copied;
+        pattern = step == null ? ReadPattern.Simple.UNKNOWN : ReadPattern.of(step);
     }
 
     /** Set for a file of this task's that has several copies. */
@@ -80,9 +86,38 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
         return scan.partitions();
     }
 
+    /** Those of its files that come through a relay. */
+    List<ReadAhead.Split> splits(FilePartition partition) {
+        List<ReadAhead.Split> splits = new ArrayList<>();
+        for (PartitionedFile file : partition.files()) {
+            FileAddress address = RelayFileSystem.address(file.toPath(), conf.value());
+            if (address != null) {
+                String path = Folder.normal(file.toPath());
+                String etag = copiedFor(file).stream()
+                        .filter(wanted -> Folder.normal(wanted.file).equals(path))
+                        .map(wanted -> wanted.listed.etag())
+                        .findFirst()
+                        .orElse(null);
+                FileAddress listed = address.listedAs(file.fileSize(), etag);
+                splits.add(new ReadAhead.Split(listed, file.start(), file.length(), pattern));
+            }
+        }
+        return splits;
+    }
+
+    private void readAhead(FilePartition partition, TaskContext task) {
+        List<ReadAhead.Split> splits = splits(partition);
+        ReadAhead ahead = ReadAhead.of(task);
+        ahead.expect(splits);
+        task.addTaskCompletionListener((TaskCompletionListener) done -> ahead.finish(splits));
+        // All are about to be checked, also those that are too far ahead to be fetched.
+        for (ReadAhead.Split split : splits) {
+            var unused = ahead.open(split.address(), pattern.tailBytes());
+        }
+    }
+
     @Override
     public Iterator<InternalRow> compute(Partition partition, TaskContext task) {
-
         List<PartitionedFile> files = List.of(((FilePartition) partition).files());
         for (PartitionedFile file : files) {
             copiedFor(file)
@@ -93,8 +128,9 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
                         .setProperty(
                                 LISTED_TIME + Folder.normal(file.toPath()), Long.toString(file.modificationTime()));
             }
-            check(file);
         }
+        readAhead((FilePartition) partition, task);
+        files.forEach(this::check);
         task.addTaskCompletionListener((TaskCompletionListener) done -> {
             if (!done.isFailed() && !done.isInterrupted()) {
                 files.forEach(this::check);

@@ -59,6 +59,10 @@ public final class RelayFault extends IOException {
         return status == 412;
     }
 
+    boolean isPastTheEnd() {
+        return status == 416;
+    }
+
     boolean isFull() {
         return status == 429;
     }

@@ -9,7 +9,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.concurrent.ConcurrentHashMap;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumFileSystem;
@@ -20,6 +19,9 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
 import org.apache.hadoop.util.Progressable;
+import org.apache.parquet.hadoop.ParquetInputFormat;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.InputFileBlockHolder;
 import org.jspecify.annotations.Nullable;
 
 /** Reads folders through a relay. It stands in for their own file system in one scan, so files keep their names. */
@@ -30,18 +32,13 @@ public final class RelayFileSystem extends FileSystem {
     private static final String CA_FILE = "tollgate.ca-file";
 
     private static final String CHECKSUMS = "tollgate.checksums.";
-    private static final int FILES_KEPT = 1000;
-
-    private record Opened(RemoteFile file, @Nullable Checksums checksums) {}
-
-    /** By URL, which names the query. Parquet opens each file several times, and must get one version of it. */
-    private static final Map<String, Opened> OPENED = new ConcurrentHashMap<>();
 
     private URI uri = URI.create("file:///");
 
     /** The options of such a scan. It verifies checksums where the folder's own file system would. */
     public static Map<String, String> options(Map<Folder, RelayClient> relays, Configuration conf) {
         Map<String, String> options = new HashMap<>();
+        options.put(ParquetInputFormat.HADOOP_VECTORED_IO_ENABLED, "true");
         List<Folder> innermostFirst = relays.keySet().stream()
                 .sorted(Comparator.comparing(folder -> -folder.path().length()))
                 .toList();
@@ -73,13 +70,14 @@ public final class RelayFileSystem extends FileSystem {
 
     @Override
     public FSDataInputStream open(Path file, int bufferSize) throws IOException {
-        Opened opened = opened(file);
-        return new FSDataInputStream(new RelayInputStream(opened.file(), opened.checksums()));
+        SplitBytes foreseen = foreseen(file);
+        SplitBytes bytes = foreseen != null ? foreseen : new SplitBytes(opened(file), 0);
+        return new FSDataInputStream(new RelayInputStream(bytes, fetched -> {}));
     }
 
     @Override
     public FileStatus getFileStatus(Path file) throws IOException {
-        RemoteFile remote = opened(file).file();
+        RemoteFile remote = opened(file).file;
         OptionalLong stated = remote.modifiedMs();
         long modifiedMs = stated.isPresent() ? stated.getAsLong() : ListedFilesRdd.timeOfOnlyCopy(file);
         return new FileStatus(remote.length(), false, 1, getDefaultBlockSize(file), modifiedMs, file);
@@ -131,37 +129,50 @@ public final class RelayFileSystem extends FileSystem {
         throw onlyReads();
     }
 
-    private Opened opened(Path file) throws IOException {
-        try {
-            RelayClient relay = relay(file);
-            Opened opened = OPENED.get(relay.url());
-            if (opened == null) {
-                Path sums = new Path(file.getParent(), new Path(null, null, "./." + file.getName() + ".crc"));
-                opened = new Opened(
-                        relay.open(ListedFilesRdd.listedEtag(file)),
-                        getConf().getBoolean(CHECKSUMS + uri.getScheme(), false) ? Checksums.at(relay(sums)) : null);
-                if (OPENED.size() > FILES_KEPT) {
-                    OPENED.clear();
-                }
-                OPENED.put(relay.url(), opened);
+    /** {@code conf} has a scan's {@link #options}. Null if that scan does not read the file through a relay. */
+    static @Nullable FileAddress address(Path file, Configuration conf) {
+        String path = Folder.normal(file);
+        for (int i = 0; conf.getRaw(FOLDER + i) != null; i++) {
+            String folder = conf.getRaw(FOLDER + i);
+            if (path.startsWith(folder)) {
+                return new FileAddress(
+                        new RelayClient(conf.getRaw(URL + i), new Credentials(conf.get(TOKEN_FILE), conf.get(CA_FILE))),
+                        path.substring(folder.length(), path.length() - 1),
+                        conf.getBoolean(CHECKSUMS + path.substring(0, path.indexOf(':')), false),
+                        0,
+                        ListedFilesRdd.listedEtag(file));
             }
-            return opened;
+        }
+        return null;
+    }
+
+    private FileAddress address(Path file) throws IOException {
+        FileAddress address = address(file, getConf());
+        if (address == null) {
+            throw new IOException(file + " is outside the scan's folders, so it has no admitted route.");
+        }
+        return address;
+    }
+
+    private OpenFile opened(Path file) throws IOException {
+        TaskContext task = TaskContext.get();
+        try {
+            return Requests.await(
+                    task == null
+                            ? OpenFiles.open(address(file), 0)
+                            : ReadAhead.of(task).open(address(file), 0));
         } catch (IOException fault) {
             throw RelayFault.failTask(fault);
         }
     }
 
-    private RelayClient relay(Path file) throws IOException {
-        Configuration conf = getConf();
-        String path = Folder.normal(file);
-        for (int i = 0; conf.getRaw(FOLDER + i) != null; i++) {
-            String folder = conf.getRaw(FOLDER + i);
-            if (path.startsWith(folder)) {
-                return new RelayClient(conf.getRaw(URL + i), new Credentials(conf.get(TOKEN_FILE), conf.get(CA_FILE)))
-                        .at(path.substring(folder.length(), path.length() - 1));
-            }
+    private @Nullable SplitBytes foreseen(Path file) throws IOException {
+        TaskContext task = TaskContext.get();
+        try {
+            return task == null ? null : ReadAhead.of(task).reach(address(file), InputFileBlockHolder.getStartOffset());
+        } catch (IOException fault) {
+            throw RelayFault.failTask(fault);
         }
-        throw new IOException(file + " is outside the scan's folders, so it has no admitted route.");
     }
 
     private static IOException onlyReads() {

@@ -2,10 +2,20 @@ package dev.tollgate.spark.relay;
 
 import java.io.EOFException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import org.apache.hadoop.fs.FSInputStream;
+import org.apache.hadoop.fs.FileRange;
 import org.jspecify.annotations.Nullable;
 
-/** A file, read by range requests. It reads ahead only while small reads follow one another, since every byte is billed. */
+/**
+ * A file, read from the pieces that were fetched ahead, or else by range requests. By itself it reads ahead only while small
+ * reads follow one another, since every byte is billed.
+ */
 final class RelayInputStream extends FSInputStream {
     private static final int LEAST_WINDOW = 4 << 10;
     private static final int MOST_WINDOW = 4 << 20;
@@ -16,25 +26,26 @@ final class RelayInputStream extends FSInputStream {
     /** It reads ahead by this part of what has been read in a row. A relay allows a quarter more than was declared. */
     private static final int AHEAD_DIVISOR = 8;
 
-    private final RemoteFile file;
-    private final @Nullable Checksums checksums;
+    private final SplitBytes foreseen;
+    private final Consumer<List<Piece>> onFetch;
     private final long length;
 
-    /** Requests begin and end at multiples of this. */
-    private final int chunk;
+    /** What it last had to fetch itself, but for the pieces that it has reached. */
+    private List<Piece> unforeseen = new ArrayList<>();
 
     private byte[] window = new byte[0];
-    private long windowStart = -1;
+    private Span windowSpan = new Span(-1, -1);
+    private @Nullable Piece windowPiece;
+    private boolean windowWasForeseen;
     private long position;
 
     /** Where the small reads that follow one another began. */
     private long runStart;
 
-    RelayInputStream(RemoteFile file, @Nullable Checksums checksums) {
-        this.file = file;
-        this.checksums = checksums;
-        length = file.length();
-        chunk = checksums == null ? 1 : checksums.chunkBytes;
+    RelayInputStream(SplitBytes foreseen, Consumer<List<Piece>> onFetch) {
+        this.foreseen = foreseen;
+        this.onFetch = onFetch;
+        length = foreseen.file.file.length();
     }
 
     @Override
@@ -48,50 +59,72 @@ final class RelayInputStream extends FSInputStream {
         if (wanted == 0 || position >= length) {
             return wanted == 0 ? 0 : -1;
         }
-        int count = (int) Math.min(wanted, length - position);
-        boolean buffered = position >= windowStart && position < windowStart + window.length;
-        if (!buffered) {
-            fill(count);
+        if (!windowSpan.contains(position)) {
+            fill((int) Math.min(wanted, length - position));
         }
-        count = (int) Math.min(count, windowStart + window.length - position);
-        System.arraycopy(window, (int) (position - windowStart), into, offset, count);
+        int count = (int) Math.min(wanted, windowSpan.to() - position);
+        System.arraycopy(window, (int) (position - windowSpan.from()), into, offset, count);
         position += count;
         return count;
     }
 
-    /** The last window reaches back, since a footer is read from its end. */
+    /** Asks for all the ranges at once. They are then read on the task's own thread, where a fault fails the task. */
+    @Override
+    public void readVectored(List<? extends FileRange> ranges, IntFunction<ByteBuffer> allocate) throws IOException {
+        fetch(ranges.stream()
+                .flatMap(range -> Span.of(range.getOffset(), range.getLength()).without(List.of(windowSpan)).stream())
+                .toList());
+        if (windowPiece != null) {
+            unforeseen.add(windowPiece); // An earlier range may take the window's place before its turn comes.
+        }
+        super.readVectored(ranges, allocate);
+    }
+
     private void fill(int wanted) throws IOException {
-        boolean sequential = position == windowStart + window.length;
-        if (!sequential || wanted >= EXACT_READ) {
+        Optional<Piece> found = find();
+        if (found.isEmpty()) {
+            fetch(List.of(around(wanted)));
+            found = find();
+        }
+        Piece piece = found.orElseThrow();
+        try {
+            window = piece.await();
+        } catch (IOException fault) {
+            throw RelayFault.failTask(fault);
+        }
+        windowPiece = piece;
+        windowSpan = piece.span;
+        windowWasForeseen = !unforeseen.remove(piece);
+    }
+
+    private Optional<Piece> find() {
+        return unforeseen.stream()
+                .filter(piece -> piece.span.contains(position))
+                .findFirst()
+                .or(() -> foreseen.advanceTo(position));
+    }
+
+    private void fetch(List<Span> spans) {
+        unforeseen = new ArrayList<>(foreseen.fetchMissing(spans));
+        onFetch.accept(unforeseen);
+    }
+
+    /** The last window reaches back, since a footer is read from its end. */
+    private Span around(int wanted) {
+        boolean sequential = position == windowSpan.to();
+        if (!sequential || windowWasForeseen || wanted >= EXACT_READ) {
             runStart = position + wanted;
         }
         int ahead = (int) Math.max(LEAST_WINDOW, Math.min(MOST_WINDOW, (position - runStart) / AHEAD_DIVISOR));
         int size = Math.max(wanted, ahead);
-        long first = sequential ? position : Math.max(0, Math.min(position, length - size));
-        long start = first - first % chunk;
-        long end = Math.min(length, (first + size + chunk - 1) / chunk * chunk);
-        byte[] bytes = new byte[Math.toIntExact(end - start)];
-        fetch(start, bytes);
-        window = bytes;
-        windowStart = start;
-    }
-
-    private void fetch(long from, byte[] into) throws IOException {
-        try {
-            file.read(from, into, 0, into.length);
-            if (checksums != null) {
-                checksums.verify(from, into);
-            }
-        } catch (IOException fault) {
-            throw RelayFault.failTask(fault);
-        }
+        return Span.of(sequential ? position : Math.max(0, Math.min(position, length - size)), size);
     }
 
     @Override
     public void seek(long to) throws IOException {
         if (to < 0 || to > length) {
             throw new EOFException(
-                    "Cannot seek to " + to + " in " + file.relay().url());
+                    "Cannot seek to " + to + " in " + foreseen.file.file.relay().url());
         }
         position = to;
     }

@@ -5,6 +5,8 @@ import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A range of a file. If its answer breaks off, it asks for the rest alone, since every byte is billed. */
@@ -13,6 +15,8 @@ final class Transfer {
     static final long FILES_END = Long.MAX_VALUE;
 
     private static final int BUFFER_BYTES = 64 << 10;
+
+    private static final Pattern CONTENT_RANGE = Pattern.compile("bytes \\d+-\\d+/(\\d{1,18})");
 
     interface Sink {
         void write(byte[] bytes, int offset, int length) throws IOException;
@@ -23,6 +27,8 @@ final class Transfer {
     private long position;
     private long end;
     private @Nullable String version;
+    private boolean mayEndEarly;
+    private long fileLength = -1;
 
     /** With no {@code version}, it keeps to that of its first answer. */
     Transfer(RelayClient file, @Nullable String version, long position, long end, Sink sink) {
@@ -46,6 +52,14 @@ final class Transfer {
         }
     }
 
+    /** For a file whose length is not yet known. Null if the answer did not state it. */
+    @Nullable
+    RemoteFile finishWithinFile() throws IOException {
+        mayEndEarly = true;
+        finish();
+        return fileLength < 0 ? null : new RemoteFile(file, fileLength, version);
+    }
+
     private void askForRest() throws IOException {
         Map<String, String> headers = new HashMap<>();
         if (end != FILES_END) {
@@ -57,6 +71,11 @@ final class Transfer {
         HttpURLConnection answer = file.send("GET", headers, RelayClient.SILENCE_MS);
         version = answer.getHeaderField("ETag");
         end = end == FILES_END ? position + answer.getContentLengthLong() : end;
+        Matcher range = CONTENT_RANGE.matcher(String.valueOf(answer.getHeaderField("Content-Range")));
+        if (mayEndEarly && range.matches()) {
+            fileLength = Long.parseLong(range.group(1));
+            end = Math.min(end, fileLength);
+        }
         byte[] buffer = new byte[(int) Math.min(BUFFER_BYTES, end - position)];
         try (InputStream body = answer.getInputStream()) {
             while (position < end) {

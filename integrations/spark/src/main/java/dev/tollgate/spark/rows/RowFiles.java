@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,8 +18,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
-import net.jpountz.lz4.LZ4BlockInputStream;
-import net.jpountz.lz4.LZ4BlockOutputStream;
 import org.apache.commons.io.output.CountingOutputStream;
 import org.apache.spark.InterruptibleIterator;
 import org.apache.spark.SparkContext;
@@ -38,7 +38,7 @@ import scala.jdk.javaapi.CollectionConverters;
  * fails the query.
  */
 public final class RowFiles {
-    private static final int END = -1;
+    private static final int BLOCK_BYTES = 256 << 10;
     private static final int BUFFER_BYTES = 4096;
 
     /** A partition, or a piece of one. If it has no rows it has no bytes, and its file need not exist. */
@@ -57,16 +57,23 @@ public final class RowFiles {
             while (partitions.hasNext()) {
                 Iterator<InternalRow> rows = partitions.next();
                 if (rows.hasNext()) {
-                    LZ4BlockOutputStream segment = new LZ4BlockOutputStream(whole);
-                    DataOutputStream out = new DataOutputStream(segment);
+                    DataOutputStream segment = new DataOutputStream(whole);
+                    ByteArrayOutputStream block = new ByteArrayOutputStream();
+                    DataOutputStream out = new DataOutputStream(block);
                     while (rows.hasNext()) {
                         InternalRow row = rows.next();
                         UnsafeRow unsafe = row instanceof UnsafeRow already ? already : toUnsafe.apply(row);
                         out.writeInt(unsafe.getSizeInBytes());
                         unsafe.writeToStream(out, buffer);
+                        if (block.size() >= BLOCK_BYTES) {
+                            Blocks.write(block.toByteArray(), segment);
+                            block.reset();
+                        }
                     }
-                    out.writeInt(END);
-                    segment.finish();
+                    if (block.size() > 0) {
+                        Blocks.write(block.toByteArray(), segment);
+                    }
+                    Blocks.end(segment);
                 }
                 lengths.add(whole.resetByteCount());
             }
@@ -90,6 +97,7 @@ public final class RowFiles {
         private final Iterator<Segment> segments;
         private final int columns;
         private @Nullable DataInputStream in;
+        private @Nullable ByteBuffer block;
         private @Nullable UnsafeRow next;
 
         public Reader(List<Segment> segments, int columns) {
@@ -137,18 +145,20 @@ public final class RowFiles {
 
         private static DataInputStream open(Segment segment) throws IOException {
             var channel = Files.newByteChannel(Path.of(segment.file())).position(segment.offset());
-            return new DataInputStream(
-                    new LZ4BlockInputStream(new BufferedInputStream(Channels.newInputStream(channel))));
+            return new DataInputStream(new BufferedInputStream(Channels.newInputStream(channel)));
         }
 
         private void advance(DataInputStream from) throws IOException {
-            int size = from.readInt();
-            if (size == END) {
+            if (block == null || !block.hasRemaining()) {
+                block = Blocks.read(from);
+            }
+            if (block == null) {
                 close();
                 return;
             }
+            int size = block.getInt();
             byte[] bytes = new byte[size];
-            from.readFully(bytes);
+            block.get(bytes);
             next = new UnsafeRow(columns);
             next.pointTo(bytes, size);
         }

@@ -44,6 +44,14 @@ public final class SliceRdd extends RDD<InternalRow> {
         this.slice = slice;
     }
 
+    public RDD<InternalRow> scan() {
+        return scan;
+    }
+
+    public FilePartition filesOf(Partition partition) {
+        return ((Chosen) partition).files();
+    }
+
     @Override
     public Partition[] getPartitions() {
         return IntStream.range(0, slice.size())
@@ -53,6 +61,6 @@ public final class SliceRdd extends RDD<InternalRow> {
 
     @Override
     public Iterator<InternalRow> compute(Partition partition, TaskContext task) {
-        return scan.iterator(((Chosen) partition).files(), task);
+        return scan.iterator(filesOf(partition), task);
     }
 }

@@ -38,8 +38,21 @@ final class Admission {
     /** A quote is for the bill alone, so it asks for next to no bandwidth. */
     private static final double QUOTED_S = 86_400;
 
+    /** With a deadline, a wait of 0 means as long as the deadline allows. */
+    private static final double LEAST_WAIT_S = 0.5;
+
+    /** Two bills for the same transfers differ by their rounding. */
+    private static final double SAME_BILL = 1.01;
+
+    /** As long as plain Spark waits for a core beside a task's data. See journal/spark-speed.md. */
+    private static final double LOCAL_WAIT_S = 3;
+
+    final @Nullable Deadline deadline;
+    final boolean preemptible;
+
     private final Application application;
     private final Caller caller;
+
     private final String statementId = UUID.randomUUID().toString();
     private volatile @Nullable String lastId;
     private int asked;
@@ -47,9 +60,17 @@ final class Admission {
     private double spentUsd;
 
     Admission(Application application, SparkSession session) {
+        this(application, Caller.of(session, application.settings));
+    }
+
+    Admission(Application application, Caller caller) {
         this.application = application;
-        caller = Caller.of(session, application.settings);
+        this.caller = caller;
         begun = DeltaCommits.anyWasMade();
+        double withinS = caller.terms().finishWithinS();
+        // What follows a commit must run, however late it is.
+        deadline = withinS > 0 && !begun ? new Deadline(withinS, System.nanoTime()) : null;
+        preemptible = caller.terms().preemptible() && !begun;
     }
 
     boolean hasBegun() {
@@ -79,8 +100,8 @@ final class Admission {
         return id == null ? application.client.topology() : application.client.get(id);
     }
 
-    /** Refuses now what a later stage would be refused for its bill. */
-    void checkBill(List<Demand> all) {
+    /** Refuses now what a later stage would be refused for its bill. Returns the bill that it expects. */
+    double checkBill(List<Demand> all) {
         double usd = spentUsd;
         for (Demand demand : all) {
             Decision quote = BlockingClient.await(application.client.quote(query(demand.request(), QUOTED_S, 0, usd)));
@@ -89,9 +110,14 @@ final class Admission {
             } else if (quote instanceof Decision.Rejection no
                     && no.reason().equals(Reasons.OVER_BUDGET)
                     && !no.retryable()) {
-                throw new PlacementException(refused(no) + ")");
+                throw quotedRefusal(no);
             }
         }
+        return usd;
+    }
+
+    Decision quote(Request request) {
+        return BlockingClient.await(application.client.quote(query(request, request.durationS(), 0, spentUsd)));
     }
 
     /**
@@ -103,7 +129,59 @@ final class Admission {
         if (rejections > 1) {
             LockSupport.parkNanos(BETWEEN_ASKS.toNanos());
         }
-        Query query = query(request, request.durationS(), waitS(rejections), spentUsd);
+        double waitS = waitS(rejections);
+        if (begun) {
+            return application.precedence.first(
+                    caller.tenant(),
+                    request.likelySites(),
+                    () -> rejections == 0 ? submitNearFirst(request, waitS) : submit(request, waitS));
+        }
+        double gaveS = application.precedence.giveWay(caller.tenant(), request.likelySites(), waitS / 2);
+        return submitNearFirst(request, waitS - gaveS);
+    }
+
+    /**
+     * Tollgate takes the best place that is free now. But stages are short, so a core beside the data is often free sooner than
+     * the data could be moved, and a moved scan fills the links that other stages need.
+     */
+    private Reservation submitNearFirst(Request request, double waitS) {
+        double localS = Math.min(LOCAL_WAIT_S, waitS / 2);
+        Request near = request.atItsData();
+        if (localS == 0 || request.finishWithinS() != null || near.equals(request)) {
+            return submit(request, waitS);
+        }
+        long startNanos = System.nanoTime();
+        Reservation answer = submit(near, localS);
+        double waitedS = Math.min(localS, (System.nanoTime() - startNanos) / 1e9);
+        return answer.record().decision() instanceof Decision.Rejection no
+                        && !no.reason().equals(Reasons.CANCELLED)
+                ? submit(request, waitS - waitedS)
+                : answer;
+    }
+
+    /**
+     * Reserves the wide form of a stage, if that can start at once and costs no more than the narrow one. It would cost more
+     * if only a site without the data had so many cores free. It asks for quotes first, which leave no rejection behind.
+     */
+    @Nullable
+    Reservation tryWide(Request wide, Request narrow) {
+        if (!begun && application.precedence.anyAhead(caller.tenant(), wide.likelySites())) {
+            return null;
+        }
+        var wideQuote = application.client.quote(query(wide, wide.durationS(), 0, spentUsd));
+        var narrowQuote = application.client.quote(query(narrow, narrow.durationS(), 0, spentUsd));
+        if (BlockingClient.await(wideQuote) instanceof Decision.Admission more
+                && BlockingClient.await(narrowQuote) instanceof Decision.Admission fewer
+                && more.placement().usd() <= fewer.placement().usd() * SAME_BILL) {
+            Reservation answer = submit(wide, wide.finishWithinS() == null ? 0 : LEAST_WAIT_S);
+            return answer.record().decision() instanceof Decision.Admission ? answer : null;
+        }
+        return null;
+    }
+
+    private Reservation submit(Request request, double waitS) {
+        Query query = query(request, request.durationS(), waitS, spentUsd);
+        asked++;
         lastId = query.id();
         Reservation answer;
         try {
@@ -146,6 +224,10 @@ final class Admission {
         return new PlacementException(refused(no) + "; tollgate explain " + no.id() + ")");
     }
 
+    PlacementException quotedRefusal(Decision.Rejection no) {
+        return new PlacementException(refused(no) + ")");
+    }
+
     private String refused(Decision.Rejection no) {
         return "Tollgate did not admit " + (begun ? "the rest of " : "") + "the query. " + no.message() + " ("
                 + no.reason();
@@ -159,7 +241,7 @@ final class Admission {
         labels.compute("job", (key, none) -> terms.job());
         String suffix = BlockingClient.await(application.client.idSuffix(settings.home()));
         return Query.builder(
-                        caller.idPrefix() + "spark-" + statementId + "." + ++asked + suffix,
+                        caller.idPrefix() + "spark-" + statementId + "." + (asked + 1) + suffix,
                         durationS,
                         request.inputs())
                 .value(terms.value())
@@ -167,6 +249,8 @@ final class Admission {
                 .labels(labels)
                 .resultSite(settings.home())
                 .maxWaitS(waitS)
+                .finishWithinS(request.finishWithinS())
+                .preemptible(preemptible)
                 .maxUsd(terms.maxUsd() == null ? null : Math.max(0, terms.maxUsd() - usdBefore))
                 .leaseS(settings.leaseS())
                 .computeSites(List.copyOf(request.computeSites()))

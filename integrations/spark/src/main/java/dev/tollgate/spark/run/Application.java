@@ -29,7 +29,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerApplicationEnd;
@@ -56,6 +58,8 @@ public final class Application extends SparkListener {
     final ScratchOwner scratchOwner;
     final Sizes sizes;
     final ColumnShares columnShares;
+    final AtomicInteger runningQueries = new AtomicInteger();
+    final Precedence precedence = new Precedence(Duration.ofMillis(500));
 
     private final Map<Runnable, CompletableFuture<?>> releases = new ConcurrentHashMap<>();
     private final Map<String, Queue<String>> dueForDeletion = new ConcurrentHashMap<>();
@@ -69,19 +73,22 @@ public final class Application extends SparkListener {
         Credentials credentials = settings.credentials();
         Path scratch = Path.of(settings.site(settings.home()).scratch());
         try {
-            Files.createDirectories(scratch);
+            if (!settings.shadow()) {
+                Files.createDirectories(scratch);
+            }
             ClientOptions options = ClientOptions.of(settings.urls());
             if (credentials.tokenFile() != null) {
                 options = options.withTokenFile(Path.of(credentials.tokenFile()));
             }
             client = TollgateClient.connect(
                     options.withAuthority(credentials.caFile() == null ? null : Path.of(credentials.caFile()))
+                            .withFollowSpeeds(true)
                             .withPatience(PATIENCE.minus(BETWEEN_PROBES)));
         } catch (IOException fault) {
             throw new PlacementException("Tollgate's extension cannot start: " + fault, fault);
         }
         columnShares = new ColumnShares(context.hadoopConfiguration());
-        sizes = new Sizes(scratch.resolve("learned-sizes"));
+        sizes = new Sizes(settings.shadow() ? null : scratch.resolve("learned-sizes"));
         executors = new Executors(context, settings);
         scratchOwner = ScratchOwner.of(context.conf());
         scratchKeeper = scratchOwner.keepFresh(scratch.toString(), ScratchOwner.FRESH_EVERY);
@@ -110,20 +117,30 @@ public final class Application extends SparkListener {
         return topology().sites().stream().map(site -> site.name()).toList();
     }
 
-    /** Of the links at the sites that Spark uses. */
+    double longestRoundTripS() {
+        return links().mapToDouble(Link::rttMs).max().orElse(0) / 1e3;
+    }
+
     double narrowestGbps() {
+        return links().mapToDouble(Link::gbps).filter(gbps -> gbps > 0).min().orElse(Double.POSITIVE_INFINITY);
+    }
+
+    /** Those at the sites that Spark uses. */
+    private Stream<Link> links() {
         return topology().links().stream()
                 .filter(link -> settings.sites().containsKey(link.a())
-                        || settings.sites().containsKey(link.b()))
-                .mapToDouble(Link::gbps)
-                .filter(gbps -> gbps > 0)
-                .min()
-                .orElse(Double.POSITIVE_INFINITY);
+                        || settings.sites().containsKey(link.b()));
     }
 
     /** For each site with executors, the cores that both they and Tollgate have. The driver's is always among them. */
     Map<String, Integer> awaitCores() {
-        Map<String, Integer> cores = new TreeMap<>(executors.awaitCores());
+        Map<String, Integer> cores = new TreeMap<>();
+        if (settings.shadow()) {
+            // Plain Spark may have its executors anywhere, and to wait for more would make dynamic allocation add them.
+            settings.sites().keySet().forEach(site -> cores.put(site, Integer.MAX_VALUE));
+        } else {
+            cores.putAll(executors.awaitCores());
+        }
         topology().sites().stream()
                 .filter(site -> site.millicores() > 0)
                 .forEach(site -> cores.computeIfPresent(

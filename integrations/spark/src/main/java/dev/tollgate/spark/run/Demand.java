@@ -10,6 +10,7 @@ import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Shard;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,14 @@ final class Demand {
 
     /** Spark's own steps around the smallest job. */
     private static final double LEAST_DURATION_S = 0.5;
+
+    /** To start a far task and hear from it, for its relay to learn of the lease, and to fetch a file. */
+    private static final int ROUND_TRIPS = 3;
+
+    private static final double SHORT_TASK_S = 1;
+
+    /** A new shape often takes five times its estimate. */
+    private static final double SHORT_NEW_TASK_S = SHORT_TASK_S / 5;
 
     private static final String HOME_GROUP = "home";
 
@@ -46,6 +55,11 @@ final class Demand {
     private final String home;
     private final Map<Work, Inputs> byWork = new LinkedHashMap<>();
     private final Map<String, Double> crossingGb = new HashMap<>();
+    private final Set<String> likelySites = new HashSet<>();
+
+    /** The inputs that had better be read where they are, by their places in the query. */
+    private final Set<Integer> local = new HashSet<>();
+
     private double computeS;
     private double expectedCoreS;
 
@@ -74,11 +88,48 @@ final class Demand {
         return requireNonNull(byWork.get(work));
     }
 
-    /** A task does not compute while it waits for bytes, so the two times add up. */
     Request request() {
-        double busiestLinkGb = crossingGb.values().stream().max(Double::compare).orElse(0.0);
-        double durationS = Math.max(LEAST_DURATION_S, computeS + estimates.limits.secondsFor(busiestLinkGb));
-        return new Request(inputs, estimates.limits.sites(), durationS, expectedCoreS);
+        double durationS = durationS(computeS, estimates.limits.secondsFor(busiestLinkGb()));
+        return new Request(inputs, local, estimates.limits.sites(), likelySites, durationS, expectedCoreS, null);
+    }
+
+    /** How long it should take if it has links of that rate to itself. */
+    double durationAloneS(double gbps) {
+        return durationS(computeS, busiestLinkGb() * 8 / gbps);
+    }
+
+    /**
+     * Its planned time, had it known what it would use. By the clock, a wait for Spark's scheduler would count as an overrun,
+     * and raise the floors of all its tenant's queries.
+     */
+    double fullSpeedS() {
+        double taskS = works().stream()
+                .filter(work -> of(work).first() >= 0)
+                .mapToDouble(work -> (work.coreS + estimates.of(work).waitS())
+                        / estimates.of(work).cores())
+                .max()
+                .orElse(0);
+        return durationS(taskS, estimates.limits.secondsFor(busiestLinkGb()));
+    }
+
+    int usefulTasks(Work work) {
+        return Widths.usefulTasks(estimates.of(work));
+    }
+
+    /** Into how many tasks to divide a work whose cores can be taken back, so that few must be killed for that. */
+    int shortTasks(Work work) {
+        Estimates.Run run = estimates.of(work);
+        return (int) Math.max(run.cores(), run.coreS() / (estimates.knows(work) ? SHORT_TASK_S : SHORT_NEW_TASK_S));
+    }
+
+    /** A task does not compute while it waits for bytes, so the times add up. */
+    private double durationS(double taskS, double transferS) {
+        return Math.max(
+                LEAST_DURATION_S, taskS + transferS + (crossesSites() ? ROUND_TRIPS * estimates.roundTripS : 0));
+    }
+
+    private double busiestLinkGb() {
+        return crossingGb.values().stream().max(Double::compare).orElse(0.0);
     }
 
     /** A result's route can cross a site that has lost only its relay. */
@@ -96,7 +147,7 @@ final class Demand {
 
     private Demand with(List<Work> works) {
         for (Work work : works) {
-            int most = 1
+            int most = (work.fragment.writesAt() == null ? 1 : 2)
                     + (work.made == null
                             ? inputsToRun(work)
                             : work.gbAbroad(home).size());
@@ -115,7 +166,8 @@ final class Demand {
     private Inputs addToRun(Work work) {
         Estimates.Run run = estimates.of(work);
         boolean withOutput = quoted || run.makesLittle();
-        computeS = Math.max(computeS, run.coreS() / run.cores());
+        computeS = Math.max(computeS, run.taskS());
+        likelySites.add(run.site());
         expectedCoreS += run.coreS();
         run.readGb().forEach(this::cross);
         if (withOutput && !run.site().equals(home)) {
@@ -123,7 +175,8 @@ final class Demand {
         }
         int first = inputs.size();
         int cores = quoted ? 0 : run.cores();
-        if (work.shards().isEmpty()) {
+        String tableSite = work.fragment.writesAt();
+        if (work.shards().isEmpty() && tableSite == null) {
             add("final steps", List.of(home), 0, cores, null, List.of(home));
             return new Inputs(first, Map.of(), Map.of(), Map.of());
         }
@@ -131,9 +184,15 @@ final class Demand {
         boolean atHome = work.staysAtHome()
                 || (!withOutput && run.site().equals(home) && work.part.steps().allows(home));
         List<String> only = atHome ? List.of(home) : work.part.steps().sites();
-        String group = inputsToRun(work) > 1 || only != null ? "join-" + first : null;
+        String group = inputsToRun(work) > 1 || only != null || tableSite != null
+                ? "join-" + first
+                : null;
+        boolean belongsAtItsData = estimates.belongsAtItsData(work);
         for (Shard shard : work.shards()) {
             boolean leads = inputs.size() == first;
+            if (belongsAtItsData && estimates.copies(shard.folder()).contains(run.site())) {
+                local.add(inputs.size());
+            }
             inputs.add(new Input(
                     shard.folder().name() + "#" + inputs.size(),
                     estimates.copies(shard.folder()),
@@ -155,6 +214,18 @@ final class Demand {
                                 0,
                                 group,
                                 estimates.living(Residency.of(folder).sites()))));
+        if (tableSite != null) {
+            boolean leads = inputs.size() == first;
+            inputs.add(new Input(
+                    "written files#" + inputs.size(),
+                    List.of(tableSite),
+                    0,
+                    leads ? cores : 0,
+                    leads && withOutput ? declared(run.outputGb()) : 0,
+                    false,
+                    group,
+                    List.of(tableSite)));
+        }
         Map<Fragment, Integer> broadcasts = new HashMap<>();
         for (Fragment feed : work.broadcasts()) {
             List<String> allowed = estimates.living(feed.output().sites());

@@ -7,6 +7,8 @@ import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Fragment;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Shard;
+import dev.tollgate.spark.plan.WriteExec;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -38,13 +40,33 @@ final class Estimates {
     /** Its requests, and the least that is read of its file and of that file's checksums. */
     private static final long EXTRA_BYTES_PER_VECTOR = REQUEST_BYTES_PER_FILE + (8 << 10);
 
+    /** Adaptive execution would join smaller partitions too. */
+    private static final double LEAST_TASK_GB = 1e-3;
+
     /**
      * What a work needs in order to run.
      *
      * @param site the open one where the fewest bytes would move for it, its output included
      * @param readGb what it would then read from other sites, by the site at the far end from the driver's
+     * @param waitS how long its tasks would wait for those reads' round trips, all added up
+     * @param mostTasks more would have too little to do
      */
-    record Run(double coreS, int cores, double outputGb, String site, Map<String, Double> readGb) {
+    record Run(
+            double coreS,
+            int cores,
+            double outputGb,
+            String site,
+            Map<String, Double> readGb,
+            double waitS,
+            int mostTasks) {
+        double taskS() {
+            return (coreS + waitS) / cores;
+        }
+
+        Run withCores(int other) {
+            return new Run(coreS, other, outputGb, site, readGb, waitS, mostTasks);
+        }
+
         boolean makesLittle() {
             return outputGb <= SUMMARY_GB;
         }
@@ -52,10 +74,11 @@ final class Estimates {
 
     final Limits limits;
     final String home;
-    final Set<String> closedSites;
+    final double roundTripS;
 
     private final Application application;
     private final Progress progress;
+    private final Set<String> closedSites;
     private final Set<String> lost;
     private final boolean wholeFiles;
     private final Map<Work, Run> runs = new HashMap<>();
@@ -67,6 +90,7 @@ final class Estimates {
         progress = statement.progress;
         home = application.settings.home();
         closedSites = application.closedSites();
+        roundTripS = application.longestRoundTripS();
         this.limits = limits;
         this.lost = lost;
     }
@@ -78,6 +102,29 @@ final class Estimates {
             runs.put(work, run);
         }
         return run;
+    }
+
+    /** From now on those works have more cores, up to so many at each site. */
+    void widen(Collection<Work> works, Map<String, Integer> coresBySite) {
+        runs.putAll(Widths.widened(works.stream().collect(Collectors.toMap(work -> work, this::of)), coresBySite));
+    }
+
+    /**
+     * Whether more of its bytes are at its likely site than come from and go to all others. No other site can then have a
+     * lower bill, on links that cost the same both ways.
+     */
+    boolean belongsAtItsData(Work work) {
+        Run run = of(work);
+        double localGb = work.shards().stream()
+                .filter(shard -> copies(shard.folder()).contains(run.site()))
+                .mapToDouble(this::readGb)
+                .sum();
+        return localGb > total(run.readGb()) + (run.site().equals(home) ? 0 : run.outputGb());
+    }
+
+    /** Whether its shape has run before. */
+    boolean knows(Work work) {
+        return application.sizes.estimate(work.fragment.shape, work.inputGb()) != null;
     }
 
     /** What it has made, or else is expected to. */
@@ -92,7 +139,7 @@ final class Estimates {
         long bytes =
                 Residency.of(shard.folder()).allows(home) ? application.columnShares.bytesRead(shard) : shard.bytes();
         bytes = wholeFiles ? Math.max(bytes, shard.bytes()) : bytes;
-        return (bytes + REQUEST_BYTES_PER_FILE * shard.files().size()) / 1e9;
+        return (bytes + REQUEST_BYTES_PER_FILE * shard.fileCount()) / 1e9;
     }
 
     static double vectorGb(List<DeletionVector> vectors) {
@@ -123,15 +170,20 @@ final class Estimates {
     }
 
     private Run estimate(Work work) {
+        String tableSite = work.fragment.writesAt();
+        if (tableSite != null && (!limits.sites().contains(tableSite) || closedSites.contains(tableSite))) {
+            throw new PlacementException("The table's files are written at " + tableSite
+                    + ", which is down, is draining or has no executor.");
+        }
         Usage expected = expect(work);
         // Each link has the whole planned time for its bytes, so a join must read from all its folders at once.
-        long folders =
-                work.shards().stream()
-                        .collect(Collectors.groupingBy(Shard::scan, Collectors.counting()))
-                        .values()
-                        .stream()
-                        .max(Long::compare)
-                        .orElse(1L);
+        long folders = work.shards().stream()
+                .filter(Shard::hasRows)
+                .collect(Collectors.groupingBy(Shard::scan, Collectors.counting()))
+                .values()
+                .stream()
+                .max(Long::compare)
+                .orElse(1L);
         double wanted = Math.max((double) folders, Math.ceil(expected.coreS() / limits.targetS()));
         Comparator<String> openFirst = Comparator.comparing(closedSites::contains);
         Comparator<String> byInput = Comparator.comparingDouble(site -> total(readGb(work, site)));
@@ -142,10 +194,31 @@ final class Estimates {
                 .min(openFirst.thenComparing(byAll).thenComparing(byInput))
                 .orElse(home);
         int cores = (int) Math.max(1, Math.min(limits.coresOfOneWork(), wanted));
-        return new Run(expected.coreS(), cores, expected.movedGb(), site, readGb(work, site));
+        int farFiles = work.shards().stream()
+                .filter(shard -> !copies(shard.folder()).contains(site))
+                .mapToInt(Shard::fileCount)
+                .sum();
+        double gb = work.bytes() / 1e9
+                + (work.staysAtHome()
+                        ? work.fragment.feeds().stream()
+                                .mapToDouble(this::madeGb)
+                                .sum()
+                        : 0);
+        int mostTasks = (int) Math.max(farFiles, gb / LEAST_TASK_GB);
+        return new Run(
+                expected.coreS(),
+                cores,
+                expected.movedGb(),
+                site,
+                readGb(work, site),
+                farFiles * roundTripS,
+                mostTasks);
     }
 
     private boolean mayRunAt(Work work, String site) {
+        if (work.fragment.writesAt() != null) {
+            return site.equals(work.fragment.writesAt());
+        }
         return work.staysAtHome()
                 ? site.equals(home)
                 : Stream.of(
@@ -183,7 +256,8 @@ final class Estimates {
                 || plan instanceof WindowGroupLimitExec
                 || plan instanceof TakeOrderedAndProjectExec
                 || plan instanceof CollectLimitExec
-                || plan instanceof CollectTailExec;
+                || plan instanceof CollectTailExec
+                || plan instanceof WriteExec;
         return learned != null
                 ? learned
                 : new Usage(

@@ -43,7 +43,8 @@ public final class HomeLease {
         this.application = application;
         this.cores = cores;
         lease = new Lease(reservation);
-        slots = new Slots(application.settings.site(application.settings.home()), cores, lease::timeLeft);
+        String home = application.settings.home();
+        slots = new Slots(application.settings.site(home), () -> Math.min(cores, lease.coresAt(home)), lease::timeLeft);
         Threads.start(this::watch);
     }
 
@@ -76,7 +77,15 @@ public final class HomeLease {
         while (true) {
             Input input = new Input("own tasks#0", List.of(home), 0, cores, 0, false, null, List.of(home));
             Reservation answer = admission.ask(
-                    new Request(List.of(input), Set.of(home), application.settings.targetS(), 0), rejections);
+                    new Request(
+                            List.of(input),
+                            Set.of(),
+                            Set.of(home),
+                            Set.of(home),
+                            application.settings.targetS(),
+                            0,
+                            null),
+                    rejections);
             if (!(answer.record().decision() instanceof Decision.Rejection no)) {
                 return new HomeLease(application, answer, cores);
             }
@@ -156,6 +165,7 @@ public final class HomeLease {
                 stopped = why;
                 application.context.cancelJobsWithTag(jobTag, CANCELLED_BY + ". " + why.getMessage());
             }
+            slots.follow(application.context);
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(Lease.WATCH_MS));
         }
     }

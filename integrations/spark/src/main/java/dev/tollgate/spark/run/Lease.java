@@ -4,6 +4,7 @@ import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Speed;
 import dev.tollgate.spark.PlacementException;
 import java.time.Duration;
 import java.util.function.Supplier;
@@ -20,13 +21,22 @@ record Lease(Reservation reservation) {
     /** Jobs are cancelled this long before the lease runs out. */
     private static final Duration STOP_MARGIN = Duration.ofSeconds(1);
 
+    /** Rigid work is never granted more than 2 s, and the usual margin would stop it for one slow answer. */
+    private static final Duration RIGID_STOP_MARGIN = Duration.ofMillis(2 * WATCH_MS);
+
     /** For its tasks. */
     Duration timeLeft() {
-        return reservation.remaining().minus(STOP_MARGIN);
+        return reservation.remaining().minus(reservation.placement().rigid() ? RIGID_STOP_MARGIN : STOP_MARGIN);
     }
 
     boolean isHeld() {
         return !timeLeft().isNegative();
+    }
+
+    /** Those that it may use now. A part of a core counts as a whole one. */
+    int coresAt(String site) {
+        Speed now = reservation.speed();
+        return now.speed() > 0 ? (int) Math.max(1, Math.ceil(now.cores().getOrDefault(site, 0.0) - 1e-6)) : 0;
     }
 
     void check() {

@@ -8,10 +8,8 @@ import dev.tollgate.spark.executors.Executors;
 import dev.tollgate.spark.plan.Fragment;
 import dev.tollgate.spark.relay.RelayFault;
 import dev.tollgate.spark.settings.Settings;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -26,20 +24,6 @@ import org.slf4j.LoggerFactory;
 final class QueryRun {
     private static final Logger LOG = LoggerFactory.getLogger(QueryRun.class);
 
-    /** Sizes vary a little from file to file, and from run to run. */
-    private static final double FIRST_MARGIN = 1.05;
-
-    /** When a relay refuses to move more than was declared, the stage declares its whole files, and then this much more each time. */
-    private static final double MARGIN_GROWTH = 2;
-
-    private static final double MOST_MARGIN = 64;
-
-    /** What a stage may take of a site, so that it need not wait for an empty one. */
-    private static final double SITE_SHARE = 0.5;
-
-    /** A stage that is still too large, with one core and this much of its rate, is refused for another cause. */
-    private static final double LEAST_RATE = 1.0 / 64;
-
     private final Statement statement;
     private final Application application;
     private final Settings settings;
@@ -47,6 +31,7 @@ final class QueryRun {
     private final Admission admission;
     private final List<Fragment> fragments;
     private final Executors.Pins pins;
+    private final StageSizes sizes;
 
     /** Sites and links that nothing can cross. A site that has only lost its executors can still be read. */
     private final Set<String> lost = new TreeSet<>();
@@ -55,13 +40,9 @@ final class QueryRun {
     private final Set<String> doubted = new TreeSet<>();
 
     private @Nullable Stage stage;
-    private double margin = FIRST_MARGIN;
-    private boolean wholeFiles;
 
-    /** These two are halved while a stage is too large. */
-    private int mostCores = Integer.MAX_VALUE;
-
-    private double rate = 1;
+    /** A stage that ran out of its part of the time gets all that is left. */
+    private boolean ranOutOfTime;
 
     /** Each fragment comes after its feeds. */
     QueryRun(Statement statement, List<Fragment> fragments) {
@@ -72,11 +53,13 @@ final class QueryRun {
         admission = statement.admission;
         settings = application.settings;
         pins = application.executors.pins();
+        sizes = new StageSizes(statement, fragments, lost);
     }
 
     /** However it ends, it releases its lease. With {@code moreFollows} it waits for that, as it does between stages. */
     void execute(boolean moreFollows) {
         boolean succeeded = false;
+        application.runningQueries.incrementAndGet();
         try {
             admission.await(this::checkBill);
             while (!progress.isDone(fragments.get(fragments.size() - 1))) {
@@ -85,12 +68,13 @@ final class QueryRun {
                 if (fault != null) {
                     recover(next, fault);
                 } else {
-                    margin = FIRST_MARGIN;
-                    wholeFiles = false;
+                    sizes.stageEnded();
+                    ranOutOfTime = false;
                 }
             }
             succeeded = true;
         } finally {
+            application.runningQueries.decrementAndGet();
             release(succeeded, moreFollows);
         }
     }
@@ -111,14 +95,8 @@ final class QueryRun {
     }
 
     private boolean checkBill() {
-        Estimates estimates = estimates();
-        List<Demand> all = new ArrayList<>();
-        for (List<Work> rest = unfinished(); !rest.isEmpty(); ) {
-            Demand some = Demand.toQuote(rest, estimates, margin);
-            all.add(some);
-            rest = rest.subList(some.works().size(), rest.size());
-        }
-        admission.checkBill(all.stream().filter(Demand::crossesSites).toList());
+        admission.checkBill(
+                sizes.toQuote().stream().filter(Demand::crossesSites).toList());
         return true;
     }
 
@@ -127,24 +105,44 @@ final class QueryRun {
             // While it is held the estate is not idle, and prices could send the next stage by a dearer route.
             releaseBeforeNext(stage);
         }
+        Stage wide = tryWide();
+        stage = wide == null ? admitNarrow() : wide;
+        return stage;
+    }
+
+    /** The application's queries get equal shares of each site. */
+    private @Nullable Stage tryWide() {
+        StageSizes.Choice choice =
+                sizes.wide(1.0 / application.runningQueries.get(), admission.deadline != null || admission.preemptible);
+        if (choice == null) {
+            return null;
+        }
+        Reservation answer = admission.tryWide(request(choice.wide()).atItsData(), request(choice.narrow()));
+        return answer == null ? null : new Stage(statement, pins, choice.wide(), answer);
+    }
+
+    private Stage admitNarrow() {
         int rejections = 0;
         while (true) {
-            unfinished().forEach(work -> work.forgetIfAt(lost));
-            Estimates estimates = estimates();
-            Demand demand = Demand.of(nextWorks(estimates), estimates, margin);
-            Reservation answer = admission.ask(demand.request(), rejections);
+            Set<String> closedSites = application.closedSites();
+            Demand demand = sizes.narrow();
+            Reservation answer = admission.ask(request(demand), rejections);
             if (!(answer.record().decision() instanceof Decision.Rejection no)) {
-                stage = new Stage(statement, pins, demand, answer);
-                return stage;
+                return new Stage(statement, pins, demand, answer);
             }
             application.forgetTopology();
-            if (!application.closedSites().equals(estimates.closedSites)) {
+            if (!application.closedSites().equals(closedSites)) {
                 continue; // Its planned time was for other transfers.
             }
-            if (Admission.isTooLarge(no) && (demand.cores() > 1 || rate > LEAST_RATE)) {
-                mostCores = demand.cores() > 1 ? demand.cores() / 2 : mostCores;
-                rate /= 2;
-            } else if (admission.waitsOut(no, rejections)) {
+            if (Admission.isTooLarge(no) && sizes.halve(demand)) {
+                continue;
+            }
+            Deadline deadline = admission.deadline;
+            boolean getsMoreTime = deadline != null && no.retryable() && !ranOutOfTime;
+            if (deadline != null && no.retryable() && deadline.leftS(System.nanoTime()) <= 0) {
+                throw admission.hasBegun() ? deadline.missed(admission.refusal(no)) : admission.refusal(no);
+            } else if (getsMoreTime || admission.waitsOut(no, rejections)) {
+                ranOutOfTime |= getsMoreTime;
                 rejections++;
             } else if (admission.hasBegun() && no.reason().equals(Reasons.UNREACHABLE) && lost.addAll(blockers(no))) {
                 checkHome(admission.refusal(no));
@@ -154,19 +152,14 @@ final class QueryRun {
         }
     }
 
-    private List<Work> nextWorks(Estimates estimates) {
-        List<Work> ready = unfinished().stream().filter(progress::isReady).toList();
-        return ready.isEmpty()
-                ? unfinished().stream().filter(work -> work.made != null).toList()
-                : estimates.limits.take(ready, estimates::of);
-    }
-
-    private Estimates estimates() {
-        Map<String, Integer> cores = application.awaitCores();
-        cores.keySet().removeAll(lost);
-        cores.replaceAll((site, all) -> (int) Math.max(1, all * SITE_SHARE));
-        double gbps = application.narrowestGbps() * rate * settings.linkShare();
-        return new Estimates(statement, new Limits(cores, mostCores, gbps, settings.targetS()), lost, wholeFiles);
+    private Request request(Demand demand) {
+        Request full = demand.request();
+        Deadline deadline = admission.deadline;
+        if (deadline == null) {
+            return full;
+        }
+        double share = ranOutOfTime ? 1 : sizes.shareOfWork(demand);
+        return full.withDeadline(deadline.forStage(full.durationS(), share, System.nanoTime()));
     }
 
     private static Collection<String> blockers(Decision.Rejection no) {
@@ -188,9 +181,13 @@ final class QueryRun {
         }
         explained |= pins.lostAny();
         explained |= fault instanceof Work.LostOutput gone && gone.work.remake();
-        if (RelayFault.isOverDeclared(fault) && margin < MOST_MARGIN) {
-            margin *= wholeFiles ? MARGIN_GROWTH : 1;
-            wholeFiles = true;
+        explained |= RelayFault.isOverDeclared(fault) && sizes.declareMore();
+        Deadline deadline = admission.deadline;
+        if (deadline != null && failed.reservation.gaveUp()) {
+            if (ranOutOfTime || deadline.leftS(System.nanoTime()) <= 0) {
+                throw deadline.missed(fault);
+            }
+            ranOutOfTime = true;
             explained = true;
         }
         if (!explained && !lost.addAll(RelayFault.suspects(fault, sitesWithoutSpark(failed)))) {
@@ -217,12 +214,5 @@ final class QueryRun {
             throw new PlacementException(
                     "The query stopped, since " + settings.home() + ", the driver's site, is down.", fault);
         }
-    }
-
-    private List<Work> unfinished() {
-        return fragments.stream()
-                .flatMap(fragment -> progress.of(fragment).stream())
-                .filter(work -> !work.fetched)
-                .toList();
     }
 }

@@ -3,31 +3,41 @@ package dev.tollgate.spark.run;
 import dev.tollgate.spark.executors.Pin;
 import dev.tollgate.spark.executors.PinnedRdd;
 import dev.tollgate.spark.executors.Slots;
+import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.relay.RelayClient;
 import dev.tollgate.spark.rows.RowFiles;
 import dev.tollgate.spark.settings.Settings;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.spark.TaskContext;
+import org.apache.spark.TaskContext$;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.util.Utils;
+import org.apache.spark.util.ThreadUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import scala.util.Try;
 
 /** One statement's files between its fragments. A file has the same name in every site's scratch folder. */
 final class Scratch {
     private static final Logger LOG = LoggerFactory.getLogger(Scratch.class);
+
+    static final int COPIES_AT_ONCE = 8;
 
     private final Application application;
     final Settings.Site home;
@@ -53,7 +63,8 @@ final class Scratch {
     }
 
     /** Each attempt at a task writes a file of its own. */
-    List<Work.Output> write(RDD<Iterator<InternalRow>> partitions, StructType schema, Settings.Site site) {
+    List<Work.Output> write(
+            RDD<Iterator<InternalRow>> partitions, StructType schema, Settings.Site site, Traffic.Report afterTask) {
         sitesUsed.add(site.name());
         String own = folder;
         ScratchOwner driver = owner;
@@ -63,6 +74,7 @@ final class Scratch {
                     driver.deleteWhenItEnds(site.scratch());
                     String file = own + "/" + UUID.randomUUID();
                     List<Long> lengths = RowFiles.write(lane, schema, Path.of(site.scratch(), file));
+                    afterTask.send();
                     // Spark may send the result with Kryo, which cannot rebuild a record.
                     return List.of(Utils.serialize(new Work.Output(site.name(), file, lengths)))
                             .iterator();
@@ -73,20 +85,34 @@ final class Scratch {
                 .toList();
     }
 
-    /** Has a task at that site fetch the files. */
-    void copy(List<Work.Output> outputs, RelayClient from, Pin to) {
+    /** Has a task at that site fetch the files, which are given by their names. */
+    void copy(Map<String, RelayClient> files, Pin to, Traffic.Report afterTask) {
         sitesUsed.add(to.site().name());
         String scratch = to.site().scratch();
         ScratchOwner driver = owner;
         once(to).foreach(unused -> {
             driver.deleteWhenItEnds(scratch);
-            for (Work.Output output : outputs) {
-                Path file = Path.of(scratch, output.file());
-                if (output.bytes() > 0 && !Files.exists(file)) {
-                    from.at(output.file()).copyTo(file);
-                }
-            }
+            TaskContext task = TaskContext.get();
+            List<Try<Boolean>> copies = Scala.list(ThreadUtils.parmap(
+                    Scala.seq(List.copyOf(files.entrySet())),
+                    "tollgate-copies",
+                    COPIES_AT_ONCE,
+                    file -> Try.apply(() -> copyOnce(task, file.getValue(), Path.of(scratch, file.getKey())))));
+            copies.forEach(Try::get);
+            afterTask.send();
         });
+    }
+
+    private static boolean copyOnce(TaskContext task, RelayClient from, Path file) {
+        TaskContext$.MODULE$.setTaskContext(task); // So that a killed task does not try again.
+        try {
+            if (!Files.exists(file)) {
+                from.copyTo(file);
+            }
+            return true;
+        } catch (IOException fault) {
+            throw ExceptionUtils.asRuntimeException(fault);
+        }
     }
 
     /** By jobs that the statement's cancellation does not reach. */

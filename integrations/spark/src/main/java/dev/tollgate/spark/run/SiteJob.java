@@ -1,17 +1,18 @@
 package dev.tollgate.spark.run;
 
-import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.executors.Pin;
 import dev.tollgate.spark.executors.PinnedRdd;
 import dev.tollgate.spark.executors.Slots;
 import dev.tollgate.spark.plan.Cutter;
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Fragment;
+import dev.tollgate.spark.plan.LastShuffles;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.plan.Scan;
 import dev.tollgate.spark.plan.Shard;
 import dev.tollgate.spark.plan.Steps;
+import dev.tollgate.spark.plan.WriteExec;
 import dev.tollgate.spark.relay.ListedCopies;
 import dev.tollgate.spark.relay.ListedFilesRdd;
 import dev.tollgate.spark.relay.RelayClient;
@@ -27,7 +28,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeoutException;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.apache.hadoop.conf.Configuration;
@@ -44,6 +45,7 @@ import org.apache.spark.sql.execution.CollectLimitExec;
 import org.apache.spark.sql.execution.CollectMetricsExec;
 import org.apache.spark.sql.execution.CollectTailExec;
 import org.apache.spark.sql.execution.FileSourceScanExec;
+import org.apache.spark.sql.execution.LimitExec;
 import org.apache.spark.sql.execution.ShuffledRowRDD;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.TakeOrderedAndProjectExec;
@@ -56,11 +58,9 @@ import org.apache.spark.util.LongAccumulator;
 import org.jspecify.annotations.Nullable;
 import scala.Option;
 import scala.Product2;
-import scala.concurrent.Await;
-import scala.concurrent.duration.Duration;
 
 /**
- * Runs one site's share of a fragment, one shuffle after another. Every step sees Spark's own partitions. Only at a job's
+ * Runs one site's share of a fragment. Every step sees Spark's own partitions. Only at a job's
  * end are they folded into as many tasks as there are cores, so that number changes no result.
  */
 final class SiteJob {
@@ -80,13 +80,26 @@ final class SiteJob {
     private final Pin pin;
     private final Fragment fragment;
     private final List<Read> reads;
+    private final Map<Fragment, RelayClient> broadcasts;
     private final Slots slots;
+    private final Traffic.Report afterTask;
     private final LongAccumulator cpuNanos;
+    private final Set<SparkPlan> skippedShuffles;
 
     /** To generate a join's code, the driver would read the broadcast rows. */
     private boolean hidesRowsFromDriver;
 
-    SiteJob(Statement statement, Slots slots, Pin pin, Fragment fragment, List<Read> reads) {
+    /** {@code broadcasts} has the relay that brings each feed's files, unless they are at this site already. */
+    SiteJob(
+            Statement statement,
+            Slots slots,
+            Pin pin,
+            Fragment fragment,
+            List<Read> reads,
+            Map<Fragment, RelayClient> broadcasts,
+            Traffic.Report afterTask) {
+        this.broadcasts = broadcasts;
+        this.afterTask = afterTask;
         this.statement = statement;
         this.slots = slots;
         this.pin = pin;
@@ -95,13 +108,19 @@ final class SiteJob {
         context = statement.application.context;
         scratch = statement.scratch;
         cpuNanos = context.longAccumulator();
+        skippedShuffles =
+                pin.cores() == 1 && statement.onlyCollects(fragment) ? LastShuffles.of(fragment.plan) : Set.of();
     }
 
-    /** {@code broadcasts} has the relay that brings each feed's files, unless they are at this site already. */
-    List<Work.Output> run(Map<Fragment, RelayClient> broadcasts) {
+    List<Work.Output> run() {
         return slots.during(context, () -> {
-            broadcasts.forEach(
-                    (feed, relay) -> scratch.copy(statement.progress.outputs(feed), relay, pin.withCores(1)));
+            Map<String, RelayClient> files = new HashMap<>();
+            broadcasts.forEach((feed, relay) -> statement.progress.outputs(feed).stream()
+                    .filter(output -> output.bytes() > 0)
+                    .forEach(output -> files.put(output.file(), relay.at(output.file()))));
+            if (!files.isEmpty()) {
+                scratch.copy(files, pin.withCores(1), afterTask);
+            }
             return write(fragment.plan);
         });
     }
@@ -115,10 +134,9 @@ final class SiteJob {
                 .toJavaRDD()
                 .mapPartitions(rows -> List.of(rows).iterator())
                 .rdd();
-        return scratch.write(new PinnedRdd<>(partitions, pin, cpuNanos), step.schema(), pin.site());
+        return scratch.write(new PinnedRdd<>(partitions, pin, cpuNanos), step.schema(), pin.site(), afterTask);
     }
 
-    /** Its shuffles have run when it returns. */
     private RDD<InternalRow> rows(SparkPlan step) {
         return execute(bind(step));
     }
@@ -142,7 +160,7 @@ final class SiteJob {
                     new FileBroadcastExec.Rows(exchange, files.apply(pin.site()), files.apply(scratch.home)));
         }
         if (feed != null) {
-            List<List<RowFiles.Segment>> partitions = statement.progress.partitions(feed, scratch.home);
+            List<List<RowFiles.Segment>> partitions = statement.progress.partitions(feed, pin.site());
             return RowsExec.of(
                     step, RowFiles.rdd(context, partitions, step.output().size()));
         }
@@ -150,7 +168,15 @@ final class SiteJob {
             return scan(scan);
         }
         if (step instanceof ShuffleExchangeExec exchange) {
-            return shuffled(exchange, rows(exchange.child()));
+            RDD<InternalRow> rows = rows(exchange.child());
+            return skippedShuffles.contains(step) && rows.getNumPartitions() > 0
+                    ? RowsExec.regrouped(step, folded(rows, 1))
+                    : shuffled(exchange, rows);
+        }
+        if (step instanceof WriteExec write) {
+            RDD<InternalRow> rows = rows(write.child);
+            return RowsExec.of(
+                    step, write.writer.write(write.writer.joinsPartitions() ? folded(rows, pin.cores()) : rows));
         }
         if (step instanceof TakeOrderedAndProjectExec top) {
             return top(top);
@@ -190,16 +216,28 @@ final class SiteJob {
         }
         Scan scan = own.get(0).shard().scan();
         if (scan.keepsPartitions()) {
-            return checked(scan.readAll(options(own)), own);
+            SparkPlan all = checked(scan.readAll(options(own)), own);
+            return sliced(all, scan.source() == null ? null : scan.plainPartitions());
         }
         // A scan for each folder lets different tasks read from different links at once.
-        List<SparkPlan> scans = own.stream().map(this::scan).toList();
+        List<SparkPlan> scans = own.stream()
+                .filter(read -> read.shard().hasRows())
+                .map(read -> scan(read, own))
+                .toList();
         return scans.size() == 1 ? scans.get(0) : new UnionExec(Scala.seq(scans));
     }
 
-    private SparkPlan scan(Read read) {
-        SparkPlan scan = checked(read.shard().read(options(List.of(read))), List.of(read));
-        return read.slice() == null ? scan : RowsExec.of(scan, new SliceRdd(execute(scan), read.slice()));
+    private SparkPlan scan(Read read, List<Read> ofItsScan) {
+        List<Folder> needed =
+                read.shard().withDeletes().stream().map(Shard::folder).toList();
+        List<Read> together = ofItsScan.stream()
+                .filter(other -> needed.contains(other.shard().folder()))
+                .toList();
+        return sliced(checked(read.shard().read(options(together)), together), read.slice());
+    }
+
+    private SparkPlan sliced(SparkPlan scan, @Nullable List<FilePartition> slice) {
+        return slice == null ? scan : RowsExec.of(scan, new SliceRdd(execute(scan), slice));
     }
 
     /** The scan as it is, if it reads the only copy, or all of the driver's. */
@@ -216,7 +254,8 @@ final class SiteJob {
                 .session
                 .sessionState()
                 .newHadoopConfWithOptions(scan.relation().options());
-        return RowsExec.of(scan, new ListedFilesRdd(execute(scan), conf, wanted));
+        boolean mayStopEarly = Plans.nodes(fragment.plan).anyMatch(LimitExec.class::isInstance);
+        return RowsExec.of(scan, new ListedFilesRdd(execute(scan), conf, wanted, mayStopEarly ? null : scan));
     }
 
     /** One scan has one file system, so if any of its folders is elsewhere, all come through the relay. */
@@ -243,7 +282,9 @@ final class SiteJob {
     private SparkPlan top(TakeOrderedAndProjectExec top) {
         SparkPlan child = top.child();
         RDD<InternalRow> rows = rows(child);
-        if (rows.getNumPartitions() > 1) {
+        if (pin.cores() == 1) {
+            rows = folded(rows, 1);
+        } else if (rows.getNumPartitions() > 1) {
             var gather = new ShuffleExchangeExec(
                     SinglePartition$.MODULE$, child, ENSURE_REQUIREMENTS$.MODULE$, Option.empty());
             rows = shuffled(gather, TopRows.of(folded(rows, pin.cores()), top)).execute();
@@ -268,8 +309,8 @@ final class SiteJob {
         return exchange;
     }
 
-    /** Writes those rows as the exchange's shuffle, and returns what reads it. */
-    private RDD<InternalRow> shuffle(ShuffleExchangeExec exchange, RDD<Product2<Object, InternalRow>> placed) {
+    /** What reads those rows as the exchange's shuffle. Spark writes a job's shuffles side by side, within its slots. */
+    private static RDD<InternalRow> shuffle(ShuffleExchangeExec exchange, RDD<Product2<Object, InternalRow>> placed) {
         ShuffleDependency<Object, InternalRow, InternalRow> whole = exchange.shuffleDependency();
         ShuffleDependency<Object, InternalRow, InternalRow> part = new ShuffleDependency<>(
                 placed,
@@ -282,13 +323,6 @@ final class SiteJob {
                 scala.reflect.ClassTag$.MODULE$.Int(),
                 Scala.tag(InternalRow.class),
                 Scala.tag(InternalRow.class));
-        if (placed.getNumPartitions() > 0) {
-            try {
-                Await.result(context.submitMapStage(part), Duration.Inf());
-            } catch (InterruptedException | TimeoutException fault) {
-                throw new PlacementException("The query was interrupted.", fault);
-            }
-        }
         return new ShuffledRowRDD(part, exchange.readMetrics());
     }
 

@@ -6,6 +6,7 @@ import dev.tollgate.client.Reservation;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Placement;
 import dev.tollgate.sizing.Usage;
+import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.executors.Executors;
 import dev.tollgate.spark.executors.Pin;
 import dev.tollgate.spark.executors.Slots;
@@ -18,7 +19,6 @@ import dev.tollgate.spark.relay.ListedCopies;
 import dev.tollgate.spark.relay.RelayClient;
 import dev.tollgate.spark.relay.RelayFault;
 import dev.tollgate.spark.settings.Settings;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -28,7 +28,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -37,15 +36,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.sql.execution.datasources.FilePartition;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What runs under one lease: works on their cores, or the fetching of their outputs over its links. */
 final class Stage {
-    private static final Logger LOG = LoggerFactory.getLogger(Stage.class);
-
-    private static final int FETCHES_AT_ONCE = 8;
-
     final Reservation reservation;
 
     private final Demand demand;
@@ -58,7 +51,7 @@ final class Stage {
     private final Map<String, Slots> slots = new HashMap<>();
     private final Executors.Pins pins;
     private final List<Work> toRun;
-    private final Set<String> relaysUsed = ConcurrentHashMap.newKeySet();
+    private final Traffic traffic;
 
     Stage(Statement statement, Executors.Pins pins, Demand demand, Reservation reservation) {
         this.statement = statement;
@@ -69,7 +62,8 @@ final class Stage {
         settings = application.settings;
         placement = reservation.placement();
         lease = new Lease(reservation);
-        supervisor = new Supervisor(statement.session, lease::check, reservation::down);
+        traffic = new Traffic(application, reservation.id());
+        supervisor = new Supervisor(statement.session, this::keepToLease, reservation::down);
         toRun = demand.works().stream()
                 .filter(work -> demand.of(work).first() >= 0)
                 .toList();
@@ -78,6 +72,22 @@ final class Stage {
     /** Returns the first fault. An output that its placement does not cover is left for a later stage. */
     @Nullable
     Throwable run() {
+        try {
+            return runAndFetch();
+        } catch (PlacementException fault) {
+            if (reservation.gaveUp() && !Thread.currentThread().isInterrupted()) {
+                return fault;
+            }
+            throw fault;
+        }
+    }
+
+    private void keepToLease() {
+        lease.check();
+        slots.values().forEach(own -> own.follow(application.context));
+    }
+
+    private @Nullable Throwable runAndFetch() {
         Throwable fault;
         try {
             toRun.forEach(work -> shares(demand.of(work).first()).keySet().forEach(this::openSlots));
@@ -88,6 +98,7 @@ final class Stage {
         if (fault != null) {
             return fault;
         }
+        traffic.allTasksEnded();
         Supplier<@Nullable Throwable> fetches = () -> supervisor.await(
                 demand.works().stream().filter(this::covers).map(this::fetch).toList());
         return toRun.isEmpty()
@@ -111,42 +122,27 @@ final class Stage {
 
     private boolean releaseAfterLastTask(boolean completed) {
         slots.values().forEach(Slots::awaitLastTask);
-        return lease.release(completed, this::actual);
+        return lease.release(completed && !reservation.gaveUp(), this::actual);
     }
 
     private Actual actual() {
         return new Actual(
                 toRun.stream().mapToLong(Work::bytes).sum() / 1e9,
                 toRun.stream().mapToDouble(work -> work.coreS).sum(),
-                traffic());
+                traffic.total(),
+                placement.paced() ? demand.fullSpeedS() : null);
     }
 
-    /** A part of a core counts as a whole one. */
     private void openSlots(String site) {
-        long millicores = placement.reserved().millicores().getOrDefault(site, 0L);
-        int count = (int) Math.max(1, (millicores + 999) / 1000);
-        slots.computeIfAbsent(site, name -> Slots.repeatable(settings.site(site), count, lease::timeLeft));
+        slots.computeIfAbsent(site, name -> Slots.repeatable(settings.site(site), () -> lease.coresAt(site), lease::timeLeft));
     }
 
-    private double coresOf(Work work) {
-        return demand.inputs.get(demand.of(work).first()).cores();
-    }
-
-    /** The bytes on each link. Null if a relay cannot say. */
-    private @Nullable Map<String, Long> traffic() {
-        Map<String, Long> bytes = new TreeMap<>();
-        try {
-            for (String site : relaysUsed) {
-                application
-                        .relay(site)
-                        .traffic(reservation.id())
-                        .forEach((link, count) -> bytes.merge(link, count, Long::sum));
-            }
-            return bytes;
-        } catch (IOException fault) {
-            LOG.warn("The bytes that {} moved are not known: {}", reservation.id(), fault.getMessage());
-            return null;
-        }
+    /** The works at a site share its slots, so a long one can use the cores that a short one leaves. */
+    private int tasksOf(Work work, String site, double share) {
+        double own = placement.floor() < 1
+                ? demand.shortTasks(work)
+                : demand.inputs.get(demand.of(work).first()).cores();
+        return (int) Math.max(1, Math.max(own * share + 1e-6, Math.min(lease.coresAt(site), demand.usefulTasks(work))));
     }
 
     /** Whether all that it made abroad was admitted, on a route that it may take. */
@@ -185,11 +181,21 @@ final class Stage {
             long startNanos = System.nanoTime();
             Map<String, SiteJob> jobs = new LinkedHashMap<>();
             reads(id, inputs, work, shares).forEach((site, reads) -> {
-                Pin pin = pins.pin(site, (int) Math.max(1, coresOf(work) * shares.getOrDefault(site, 0.0) + 1e-6));
-                jobs.put(site, new SiteJob(statement, requireNonNull(slots.get(site)), pin, work.fragment, reads));
+                Map<Fragment, RelayClient> broadcasts = broadcasts(id, inputs, site);
+                Pin pin = pins.pin(site, tasksOf(work, site, shares.getOrDefault(site, 0.0)));
+                jobs.put(
+                        site,
+                        new SiteJob(
+                                statement,
+                                requireNonNull(slots.get(site)),
+                                pin,
+                                work.fragment,
+                                reads,
+                                broadcasts,
+                                traffic.reportAt(site)));
             });
             List<FutureTask<List<Work.Output>>> running = new ArrayList<>();
-            jobs.forEach((site, job) -> running.add(supervisor.fork(() -> job.run(broadcasts(id, inputs, site)))));
+            jobs.values().forEach(job -> running.add(supervisor.fork(job::run)));
             List<Work.Output> made = new ArrayList<>();
             Supervisor.joinAll(running).forEach(made::addAll);
             double coreS = jobs.values().stream().mapToDouble(SiteJob::coreS).sum();
@@ -209,14 +215,22 @@ final class Stage {
         Interleaving interleaving = work.fragment.interleaving();
         if (shares.size() == 1 && interleaving == null) {
             String site = shares.keySet().iterator().next();
-            List<SiteJob.Read> all = new ArrayList<>();
-            work.shards().forEach(shard -> all.add(read(id, inputs, all.size(), site, shard, null)));
-            return Map.of(site, all);
+            return Map.of(site, readsAt(site, id, inputs, work, null));
         }
         Shard shard = work.shards().get(0);
         shard.deal(interleaving == null ? shard.partitions() : interleaving.piecesOf(shard), shares)
-                .forEach((site, slice) -> reads.put(site, List.of(read(id, inputs, 0, site, shard, slice))));
+                .forEach((site, slice) -> reads.put(site, readsAt(site, id, inputs, work, slice)));
         return reads;
+    }
+
+    /** A slice is of the first shard. Any others then hold its delete files. */
+    private List<SiteJob.Read> readsAt(
+            String site, String id, Demand.Inputs inputs, Work work, @Nullable List<FilePartition> slice) {
+        List<SiteJob.Read> all = new ArrayList<>();
+        work.shards()
+                .forEach(shard ->
+                        all.add(read(id, inputs, all.size(), site, shard, all.isEmpty() ? slice : null)));
+        return all;
     }
 
     /** {@code index} is the shard's place in its work. */
@@ -231,7 +245,7 @@ final class Stage {
         Map<Folder, RelayClient> relays = new HashMap<>();
         opened.forEach((folder, input) -> relays.put(
                 folder,
-                (folder.sites().contains(site) ? application.relay(site) : used(site))
+                (folder.sites().contains(site) ? application.relay(site) : traffic.use(site))
                         .input(id, input, folder.name())));
         ListedCopies copies = new ListedCopies(
                 holder -> application.relay(holder).copies(id),
@@ -245,7 +259,8 @@ final class Stage {
         Map<Fragment, RelayClient> relays = new HashMap<>();
         if (!site.equals(settings.home())) {
             inputs.broadcasts()
-                    .forEach((feed, input) -> relays.put(feed, used(site).input(id, input, RelayClient.SCRATCH)));
+                    .forEach(
+                            (feed, input) -> relays.put(feed, traffic.use(site).input(id, input, RelayClient.SCRATCH)));
         }
         return relays;
     }
@@ -256,12 +271,12 @@ final class Stage {
         List<Work.Output> abroad = work.outputs()
                 .filter(output -> output.isAbroad(settings.home()))
                 .toList();
-        Semaphore turns = new Semaphore(FETCHES_AT_ONCE);
+        Semaphore turns = new Semaphore(Scratch.COPIES_AT_ONCE);
         return supervisor.start(abroad.isEmpty() ? Set.of() : resourcesOf(work), () -> {
             List<FutureTask<Boolean>> copies = new ArrayList<>();
             for (Work.Output output : abroad) {
                 Integer input = inputs.outputs().get(output.site());
-                RelayClient relay = used(settings.home());
+                RelayClient relay = traffic.use(settings.home());
                 RelayClient file = (input == null
                                 ? relay.output(id, inputs.first(), output.site())
                                 : relay.input(id, input, RelayClient.SCRATCH))
@@ -302,10 +317,5 @@ final class Stage {
             IntStream.range(1, route.size()).forEach(hop -> resources.add(route.get(hop - 1) + ">" + route.get(hop)));
         });
         return resources;
-    }
-
-    private RelayClient used(String site) {
-        relaysUsed.add(site);
-        return application.relay(site);
     }
 }

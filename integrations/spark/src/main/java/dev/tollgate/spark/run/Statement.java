@@ -7,6 +7,7 @@ import dev.tollgate.spark.plan.Lineage;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.rows.RowFiles;
+import dev.tollgate.spark.settings.Caller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,6 +27,7 @@ import org.apache.spark.sql.execution.RDDScanExec;
 import org.apache.spark.sql.execution.ScalarSubquery;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One execution of a plan. Its scalar subqueries and cached tables come first, each as a query of its own, so that it never
@@ -38,6 +40,14 @@ public final class Statement implements AutoCloseable {
             return RowFiles.inOrder(partitions).stream()
                     .mapToLong(RowFiles.Segment::bytes)
                     .sum();
+        }
+
+        public List<InternalRow> rows() {
+            try (RowFiles.Reader reader = reader()) {
+                List<InternalRow> rows = new ArrayList<>();
+                reader.forEachRemaining(rows::add);
+                return rows;
+            }
         }
 
         RowFiles.Reader reader() {
@@ -60,13 +70,18 @@ public final class Statement implements AutoCloseable {
     private final Consumer<CollectMetricsExec> observers;
     private final Map<SparkPlan, Fragment> byExchange = new HashMap<>();
     private final Map<SparkPlan, Value> bySubquery = new HashMap<>();
+    private volatile @Nullable Fragment collected;
 
     /** {@code observers} is given each step that collects an observation's metrics. */
     Statement(SparkSession session, Consumer<CollectMetricsExec> observers) {
+        this(session, Caller.of(session, Application.of(session).settings), observers);
+    }
+
+    Statement(SparkSession session, Caller caller, Consumer<CollectMetricsExec> observers) {
         this.session = session;
         this.observers = observers;
         application = Application.of(session);
-        admission = new Admission(application, session);
+        admission = new Admission(application, caller);
         scratch = new Scratch(application);
     }
 
@@ -110,6 +125,11 @@ public final class Statement implements AutoCloseable {
         });
     }
 
+    /** Whether nothing can see how its rows are partitioned. */
+    boolean onlyCollects(Fragment fragment) {
+        return fragment.equals(collected);
+    }
+
     void observed(CollectMetricsExec step) {
         observers.accept(step);
     }
@@ -134,6 +154,7 @@ public final class Statement implements AutoCloseable {
         Fragment last = fragments.get(fragments.size() - 1);
         check.accept(last.output());
         Plans.nodes(plan).forEach(Statement::makeDeferredRows);
+        collected = moreFollows ? null : last;
         new QueryRun(this, fragments).execute(moreFollows);
         return new Result(progress.partitions(last, scratch.home), plan.output().size(), last.output());
     }

@@ -90,7 +90,7 @@ final class Work {
     }
 
     boolean staysAtHome() {
-        return fragment.kind == Fragment.Kind.FINAL || shards().isEmpty();
+        return fragment.kind == Fragment.Kind.FINAL || (shards().isEmpty() && fragment.writesAt() == null);
     }
 
     /** The fragments whose rows must follow it to its site. */

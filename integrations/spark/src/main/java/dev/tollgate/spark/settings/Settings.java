@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param tenant the operator's choice for every query, in place of each one's user
  * @param trustsConnectUsers whether something before Spark Connect has checked the user IDs that its clients give
  * @param terms those of a session that has changed none
+ * @param shadow whether statements are only quoted, and run as in plain Spark
  */
 public record Settings(
         List<URI> urls,
@@ -40,7 +41,8 @@ public record Settings(
         double targetS,
         @Nullable String tenant,
         boolean trustsConnectUsers,
-        Terms terms) {
+        Terms terms,
+        boolean shadow) {
     public static final String PREFIX = "spark.tollgate.";
 
     private static final List<String> COPY_BLOCKS_ANYWHERE =
@@ -91,10 +93,29 @@ public record Settings(
                 number("targetSeconds", reader.optional("targetSeconds"), 10, 0.01, 86_400),
                 reader.optional("tenant"),
                 flag("trustConnectUsers", reader.optional("trustConnectUsers")),
-                Terms.of(reader::optional));
+                Terms.of(reader::optional),
+                isShadow(reader));
         reader.refuseUnread();
         settings.checkAgreement(conf);
         return settings;
+    }
+
+    /** It reads no other setting, so it answers even if those are wrong. */
+    public static boolean isShadow(SparkConf conf) {
+        return isShadow(new SettingsReader(conf));
+    }
+
+    /**
+     * Shadow mode shows what Tollgate would refuse and charge, while statements run as in plain Spark. It is off by
+     * default, since no residency rule, budget or quota holds in it. Turn it on to try an existing application before
+     * enforcing anything. See journal/spark-shadow.md.
+     */
+    private static boolean isShadow(SettingsReader reader) {
+        String mode = reader.optional("mode");
+        if (mode != null && !mode.matches("(?i)enforce|shadow")) {
+            throw new PlacementException(PREFIX + "mode is '" + mode + "'. Give enforce or shadow.");
+        }
+        return "shadow".equalsIgnoreCase(mode);
     }
 
     private void checkAgreement(SparkConf conf) {

@@ -13,16 +13,22 @@ import org.jspecify.annotations.Nullable;
  * The only settings that a session may change. Where the application sets a bid or a cost, a session may only lower it.
  *
  * @param bid the query's value, or null if none is set
+ * @param finishWithinS 0 for no deadline
+ * @param preemptible statements run on idle cores, and reserve none that others need. It is off by default, since their
+ *     tasks can then be killed at any time. Turn it on for work that can wait. See journal/preemption.md.
  */
 public record Terms(
         @Nullable Double bid,
         @Nullable Double maxUsd,
         double maxWaitS,
+        double finishWithinS,
+        boolean preemptible,
         @Nullable String job) {
-    static final List<String> KEYS = List.of("value", "maxUsd", "maxWaitSeconds", "job");
+    static final List<String> KEYS =
+            List.of("value", "maxUsd", "maxWaitSeconds", "finishWithinSeconds", "preemptible", "job");
 
     private static final double MOST_USD = 1e15;
-    private static final Terms DEFAULTS = new Terms(null, null, 10, null);
+    private static final Terms DEFAULTS = new Terms(null, null, 10, 0, false, null);
 
     static Terms of(Function<String, @Nullable String> settings) {
         return DEFAULTS.changed(settings);
@@ -43,7 +49,29 @@ public record Terms(
                 lowered("value", settings.apply("value"), bid, Query.MAX_VALUE),
                 lowered("maxUsd", settings.apply("maxUsd"), maxUsd, MOST_USD),
                 Settings.number("maxWaitSeconds", settings.apply("maxWaitSeconds"), maxWaitS, 0, 86_400),
+                Settings.number(
+                        "finishWithinSeconds",
+                        settings.apply("finishWithinSeconds"),
+                        finishWithinS,
+                        0,
+                        Query.MAX_FINISH_WITHIN_S),
+                preemptibleAfter(settings.apply("preemptible")),
                 label == null ? job : label);
+    }
+
+    private boolean preemptibleAfter(@Nullable String text) {
+        if (text == null) {
+            return preemptible;
+        }
+        boolean asked = text.strip().equalsIgnoreCase("true");
+        if (!asked && !text.strip().equalsIgnoreCase("false")) {
+            throw new PlacementException(PREFIX + "preemptible is " + text + ", but must be true or false.");
+        }
+        if (preemptible && !asked) {
+            throw new PlacementException(
+                    PREFIX + "preemptible is true for the application, so a session may not turn it off.");
+        }
+        return asked;
     }
 
     private static @Nullable Double lowered(String key, @Nullable String text, @Nullable Double limit, double most) {

@@ -2,6 +2,7 @@ package dev.tollgate.spark.write;
 
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.AllowList;
+import dev.tollgate.spark.plan.Buckets;
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Plans;
@@ -52,6 +53,9 @@ public record Destinations(SparkSession session, Folders folders) {
     /** For any command, as it is planned. */
     public void check(SparkPlan command) {
         AllowList.checkCommand(command);
+        if (AllowList.goesToIcebergCatalog(command)) {
+            return;
+        }
         FileChanges changes = new FileChanges(session.sessionState().catalog());
         checkChanges(changes.of(command));
         changes.moves(command).forEach(this::checkMove);
@@ -137,6 +141,7 @@ public record Destinations(SparkSession session, Folders folders) {
             return;
         }
         Path location = Plans.qualified(new Path(table.location()), conf());
+        Buckets.checkRename(location);
         String cannot = DroppedTable.cannotSetAside(table);
         for (Path path : deleted) {
             if (!Folder.normal(path).startsWith(Folder.normal(location))) {
@@ -159,16 +164,23 @@ public record Destinations(SparkSession session, Folders folders) {
             throw new PlacementException("With the option " + algorithm
                     + ", a write that loses its lease would leave some of its rows. Leave the option out.");
         }
-        checkTable(Plans.qualified(insert.outputPath(), conf()), rows);
+        Path output = Plans.qualified(insert.outputPath(), conf());
+        checkTable(output, rows);
+        Buckets.checkFileWrite(output);
         for (CatalogTable table : Scala.list(insert.catalogTable().toList())) {
             if (table.tracksPartitionsInCatalog()
                     && table.partitionColumnNames().nonEmpty()) {
                 var partitions = session.sessionState()
                         .catalog()
                         .listPartitions(table.identifier(), Option.apply(insert.staticPartitions()));
-                Scala.list(partitions).forEach(partition -> folders.checkWrite(new Path(partition.location()), rows));
+                Scala.list(partitions).forEach(partition -> checkFileWrite(new Path(partition.location()), rows));
             }
         }
+    }
+
+    private void checkFileWrite(Path folder, Residency rows) {
+        folders.checkWrite(folder, rows);
+        Buckets.checkFileWrite(folder);
     }
 
     /** Whether Spark will skip or fail the write without running its query. */
@@ -234,6 +246,8 @@ public record Destinations(SparkSession session, Folders folders) {
     }
 
     private void checkMove(FileChanges.Move move) {
+        Buckets.checkRename(Plans.qualified(move.from(), conf()));
+        Buckets.checkRename(Plans.qualified(move.to(), conf()));
         Residency rows = residencyUnder(move.from());
         if (!rows.isAnywhere()) {
             folders.checkWrite(Plans.qualified(move.to(), conf()), rows);

@@ -145,7 +145,7 @@ class TaskWatchTest {
     }
 
     private static Slots slots(Supplier<Duration> timeLeft) {
-        return new Slots(SITE, 1, timeLeft);
+        return new Slots(SITE, () -> 1, timeLeft);
     }
 
     private JavaFutureAction<Void> startTask(Slots slots) {

@@ -13,6 +13,8 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.UUID;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -27,21 +29,34 @@ final class FakeRelay implements AutoCloseable {
     volatile boolean namesVersions = true;
     volatile boolean knowsInodes = true;
 
+    /** While it is set, requests wait in {@link #held} for the test to answer them. */
+    volatile boolean holds;
+
+    final BlockingQueue<HttpExchange> held = new LinkedBlockingQueue<>();
+
     private final Path folder;
     private final HttpServer server;
+    private String query = "";
 
     FakeRelay(Path folder) throws IOException {
         this.folder = folder;
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-        server.createContext("/", this::answer);
+        server.createContext("/", exchange -> {
+            if (holds) {
+                held.add(exchange);
+            } else {
+                answer(exchange);
+            }
+        });
         server.start();
     }
 
-    RelayClient newQuery() {
+    synchronized RelayClient newQuery() {
+        query = UUID.randomUUID().toString();
         requests.set(0);
         bytesSent.set(0);
         return new RelayClient("http://localhost:" + server.getAddress().getPort(), new Credentials(null, null))
-                .at(UUID.randomUUID().toString());
+                .at(query);
     }
 
     @Override
@@ -49,13 +64,16 @@ final class FakeRelay implements AutoCloseable {
         server.stop(0);
     }
 
-    private void answer(HttpExchange exchange) throws IOException {
+    synchronized void answer(HttpExchange exchange) throws IOException {
         try (exchange) {
             String path = exchange.getRequestURI().getPath().split("/", 3)[2];
             boolean describes = path.startsWith("copies/");
             Path file = folder.resolve(describes ? path.split("/", 3)[2] : path);
-            if (requests.incrementAndGet() == refused || !Files.exists(file)) {
-                exchange.sendResponseHeaders(requests.get() == refused ? 409 : 404, -1);
+            // A failed query's last requests may still be arriving.
+            boolean counts = exchange.getRequestURI().getPath().contains(query);
+            boolean refuses = counts && requests.incrementAndGet() == refused;
+            if (refuses || !Files.exists(file)) {
+                exchange.sendResponseHeaders(refuses ? 409 : 404, -1);
                 return;
             }
             byte[] bytes = Files.readAllBytes(file);
@@ -83,7 +101,13 @@ final class FakeRelay implements AutoCloseable {
             } else {
                 String[] ends = exchange.getRequestHeaders().getFirst("Range").split("[=-]", -1);
                 int first = Integer.parseInt(ends[1]);
-                int length = Integer.parseInt(ends[2]) + 1 - first;
+                int length = Math.min(bytes.length, Integer.parseInt(ends[2]) + 1) - first;
+                if (length <= 0) {
+                    exchange.sendResponseHeaders(416, -1);
+                    return;
+                }
+                exchange.getResponseHeaders()
+                        .set("Content-Range", "bytes %d-%d/%d".formatted(first, first + length - 1, bytes.length));
                 bytesSent.addAndGet(length);
                 exchange.sendResponseHeaders(206, length);
                 exchange.getResponseBody().write(bytes, first, length);

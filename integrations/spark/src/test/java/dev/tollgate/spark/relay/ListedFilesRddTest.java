@@ -191,7 +191,7 @@ class ListedFilesRddTest {
                 "fra",
                 "sin",
                 shard.scan().conf());
-        return new OwnContextRdd<>(new ListedFilesRdd(scan.execute(), conf, copies.of(shard)))
+        return new OwnContextRdd<>(new ListedFilesRdd(scan.execute(), conf, copies.of(shard), scan))
                 .toJavaRDD()
                 .map(row -> row.getInt(0));
     }

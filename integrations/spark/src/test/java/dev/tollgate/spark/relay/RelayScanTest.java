@@ -189,18 +189,30 @@ class RelayScanTest {
     }
 
     private static void checkEachFailedRequest(Dataset<Row> rows) {
-        assertThat(throughRelay(rows).count()).isEqualTo(rows.collectAsList().size());
-        int requests = relay.requests.get();
-        assertThat(requests).isGreaterThan(3);
-        for (int i = 1; i <= requests; i++) {
-            relay.refused = i;
-            assertThatThrownBy(() -> throughRelay(rows).count(), "with request %d refused", i)
-                    .hasStackTraceContaining("409");
-        }
+        assertThat(checkEachFailedRequest(rows, false)).isGreaterThan(3);
+        assertThat(checkEachFailedRequest(rows, true)).isGreaterThan(2);
     }
 
-    /** In one task, so that the requests come in one order. */
+    /** Returns how many there are. */
+    private static int checkEachFailedRequest(Dataset<Row> rows, boolean foreseen) {
+        relay.refused = 0;
+        assertThat(throughRelay(rows, foreseen).count())
+                .isEqualTo(rows.collectAsList().size());
+        int requests = relay.requests.get();
+        for (int i = 1; i <= requests; i++) {
+            relay.refused = i;
+            assertThatThrownBy(() -> throughRelay(rows, foreseen).count(), "with request %d refused", i)
+                    .hasStackTraceContaining("409");
+        }
+        return requests;
+    }
+
     private static RDD<InternalRow> throughRelay(Dataset<Row> rows) {
+        return throughRelay(rows, true);
+    }
+
+    /** In one task, so that every run makes the same requests. */
+    private static RDD<InternalRow> throughRelay(Dataset<Row> rows, boolean foreseen) {
         SparkPlan step = Plans.nodes(rows.queryExecution().executedPlan())
                 .filter(FileSourceScanExec.class::isInstance)
                 .findFirst()
@@ -216,7 +228,7 @@ class RelayScanTest {
                 .read(options());
         Configuration conf =
                 spark.sessionState().newHadoopConfWithOptions(scan.relation().options());
-        return new OwnContextRdd<>(new ListedFilesRdd(scan.execute(), conf, Map.of()))
+        return new OwnContextRdd<>(new ListedFilesRdd(scan.execute(), conf, Map.of(), foreseen ? scan : null))
                 .toJavaRDD()
                 .coalesce(1)
                 .rdd();

@@ -56,6 +56,17 @@ class RowFilesTest {
         assertThatThrownBy(() -> read(segments)).isInstanceOf(UncheckedIOException.class);
     }
 
+    @Test
+    void aDamagedBlockGivesNoneOfItsRows() throws IOException {
+        byte[] bytes = Files.readAllBytes(file);
+        bytes[(int) segments.get(3).offset() + 1000] ^= 1;
+        Files.write(file, bytes);
+
+        try (RowFiles.Reader rows = new RowFiles.Reader(List.of(segments.get(3)), 1)) {
+            assertThatThrownBy(rows::hasNext).isInstanceOf(UncheckedIOException.class);
+        }
+    }
+
     private static List<Long> read(List<RowFiles.Segment> segments) {
         List<Long> ids = new ArrayList<>();
         try (RowFiles.Reader rows = new RowFiles.Reader(segments, 1)) {

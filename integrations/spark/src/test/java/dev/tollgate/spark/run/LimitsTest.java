@@ -31,6 +31,6 @@ class LimitsTest {
     }
 
     private static Estimates.Run run(String work) {
-        return new Estimates.Run(1, Integer.parseInt(work.substring(3)), 0, work.substring(0, 3), Map.of());
+        return new Estimates.Run(1, Integer.parseInt(work.substring(3)), 0, work.substring(0, 3), Map.of(), 0, 1);
     }
 }

@@ -1,0 +1,172 @@
+package dev.tollgate.spark.write;
+
+import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.iceberg.IcebergScan;
+import dev.tollgate.spark.iceberg.IcebergTable;
+import dev.tollgate.spark.plan.Folders;
+import dev.tollgate.spark.plan.Plans;
+import dev.tollgate.spark.plan.Residency;
+import dev.tollgate.spark.plan.Scala;
+import dev.tollgate.spark.plan.WriteExec;
+import dev.tollgate.spark.run.PlacedExec;
+import dev.tollgate.spark.run.Statement;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import org.apache.commons.lang3.SerializationUtils;
+import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.iceberg.exceptions.CleanableFailure;
+import org.apache.spark.TaskContext;
+import org.apache.spark.rdd.RDD;
+import org.apache.spark.sql.catalyst.InternalRow;
+import org.apache.spark.sql.catalyst.expressions.DynamicPruningExpression;
+import org.apache.spark.sql.catalyst.expressions.Expression;
+import org.apache.spark.sql.catalyst.expressions.GenericInternalRow;
+import org.apache.spark.sql.catalyst.expressions.UnsafeProjection;
+import org.apache.spark.sql.catalyst.plans.physical.RangePartitioning;
+import org.apache.spark.sql.connector.catalog.Table;
+import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.connector.read.SupportsRuntimeFiltering;
+import org.apache.spark.sql.connector.write.BatchWrite;
+import org.apache.spark.sql.connector.write.DataWriterFactory;
+import org.apache.spark.sql.connector.write.PhysicalWriteInfoImpl;
+import org.apache.spark.sql.connector.write.RowLevelOperationTable;
+import org.apache.spark.sql.connector.write.WriterCommitMessage;
+import org.apache.spark.sql.execution.InSubqueryExec;
+import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
+import org.apache.spark.sql.execution.datasources.v2.V2ExistingTableWriteExec;
+import org.apache.spark.sql.execution.datasources.v2.WriteDeltaExec;
+import org.apache.spark.sql.execution.datasources.v2.WritingSparkTask;
+import org.apache.spark.sql.sources.Filter;
+import org.apache.spark.sql.sources.In;
+import org.apache.spark.sql.types.DataType;
+import org.apache.spark.sql.types.DataTypes;
+import scala.collection.immutable.Map$;
+import scala.jdk.javaapi.CollectionConverters;
+
+/**
+ * An INSERT, DELETE, UPDATE or MERGE of an Iceberg table. Its files are written by a step of the statement, under that step's
+ * lease. The driver commits once, after the last stage, so whatever stops the statement before then leaves the table as it was.
+ */
+public record IcebergWrite(Table table, Folders folders) implements GuardedExec.Guard {
+    private record Files(String site, boolean joinsPartitions, WritingSparkTask<?> task, DataWriterFactory factory)
+            implements WriteExec.Writer, Serializable {
+        @Override
+        public RDD<InternalRow> write(RDD<InternalRow> all) {
+            return all.toJavaRDD()
+                    .mapPartitions(rows ->
+                            rows.hasNext() ? List.of(write(rows)).iterator() : Collections.<InternalRow>emptyIterator())
+                    .rdd();
+        }
+
+        private InternalRow write(Iterator<InternalRow> rows) {
+            WriterCommitMessage files = task.run(
+                            factory, TaskContext.get(), CollectionConverters.asScala(rows), false, Map$.MODULE$.empty())
+                    .writerCommitMessage();
+            return UnsafeProjection.create(new DataType[] {DataTypes.BinaryType})
+                    .apply(new GenericInternalRow(new Object[] {SerializationUtils.serialize(files)}));
+        }
+    }
+
+    /** A command that only drops whole files from the table runs no task. */
+    public static SparkPlan guarded(SparkPlan command, Table table, Folders folders) {
+        IcebergTable.of(table, folders).checkCommit(Residency.ANYWHERE);
+        return command instanceof V2ExistingTableWriteExec
+                ? new GuardedExec(new IcebergWrite(table, folders), Plans.mapChildren(command, PlacedExec::of))
+                : command;
+    }
+
+    @Override
+    public InternalRow[] run(SparkPlan command) {
+        var write = (V2ExistingTableWriteExec) command;
+        PlacedExec query = (PlacedExec) write.query();
+        IcebergTable target = IcebergTable.of(table, folders);
+        String site = target.dataSite();
+        target.checkWrite(Residency.ANYWHERE);
+        if (command instanceof WriteDeltaExec) {
+            changedScans(query.plan()).forEach(scan -> IcebergScan.checkDeletesAreAt(site, scan, folders));
+        }
+        BatchWrite batch = write.write().toBatch();
+        // Iceberg makes no use of the number of partitions, which is not known yet.
+        DataWriterFactory factory = batch.createBatchWriterFactory(new PhysicalWriteInfoImpl(1));
+        if (!IcebergTable.of(table, folders).dataPath().equals(target.dataPath())) {
+            throw new PlacementException(
+                    "The place of " + table.name() + "'s new files has just changed. Run the statement again.");
+        }
+        // As adaptive execution would join small partitions. Iceberg's other writers rely on the order within each.
+        boolean joins = !target.isPartitioned()
+                && !(command instanceof WriteDeltaExec)
+                && (query.outputOrdering().isEmpty() || query.outputPartitioning() instanceof RangePartitioning);
+        WriterCommitMessage[] written;
+        try (Statement statement = query.statement()) {
+            changedScans(query.plan()).forEach(scan -> skipUnchangedFiles(scan, statement));
+            var step = new WriteExec(
+                    new Files(site, joins, write.writingTask(), factory), IcebergScan.putIn(query.plan(), folders));
+            written = statement.run(step, target::checkWrite).rows().stream()
+                    .map(row -> SerializationUtils.<WriterCommitMessage>deserialize(row.getBinary(0)))
+                    .toArray(WriterCommitMessage[]::new);
+        } catch (Exception fault) {
+            throw explained(fault);
+        }
+        try {
+            batch.commit(written);
+        } catch (RuntimeException fault) {
+            batch.abort(written); // It deletes the files only if it knows that the commit was not made.
+            throw fault instanceof CleanableFailure ? fault : unknownCommit(fault);
+        }
+        write.refreshCache().apply();
+        return new InternalRow[0];
+    }
+
+    /** The JDBC catalog reports a connection that broke after its commit as a plain failure. */
+    private PlacementException unknownCommit(RuntimeException fault) {
+        return new PlacementException(
+                "The commit to " + table.name() + " may or may not have been made. Look at the table's snapshots before"
+                        + " you run the statement again, or it could add its rows twice. " + fault.getMessage(),
+                fault);
+    }
+
+    /** After an outage, the user must know whether to run the statement again. An error in the data keeps Spark's own class. */
+    private static RuntimeException explained(Exception fault) {
+        Throwable why =
+                fault instanceof PlacementException ? fault : ExceptionUtils.throwableOfType(fault, IOException.class);
+        return why == null
+                ? ExceptionUtils.asRuntimeException(fault)
+                : new PlacementException("The table is unchanged. " + why.getMessage(), fault);
+    }
+
+    /** Those of the rows that the statement changes. Two steps can share one. */
+    private static List<BatchScanExec> changedScans(SparkPlan query) {
+        Set<Scan> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+        return Plans.nodes(query)
+                .filter(step -> step instanceof BatchScanExec scan
+                        && scan.table() instanceof RowLevelOperationTable
+                        && seen.add(scan.scan()))
+                .map(BatchScanExec.class::cast)
+                .toList();
+    }
+
+    /** Copy-on-write replaces every file that its scan reads. Spark adds a subquery that finds those in which a row changes. */
+    private static void skipUnchangedFiles(BatchScanExec step, Statement statement) {
+        for (Expression filter : Scala.list(step.runtimeFilters())) {
+            if (filter instanceof DynamicPruningExpression pruning
+                    && pruning.child() instanceof InSubqueryExec changed
+                    && step.scan() instanceof SupportsRuntimeFiltering scan) {
+                SparkPlan search = changed.plan().child();
+                Object[] files =
+                        statement
+                                .run(search instanceof PlacedExec placed ? placed.plan() : search, any -> {})
+                                .rows()
+                                .stream()
+                                .map(row -> row.getString(0))
+                                .toArray();
+                scan.filter(new Filter[] {new In(scan.filterAttributes()[0].describe(), files)});
+            }
+        }
+    }
+}
