@@ -59,6 +59,7 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Holding Spark's tasks to a site, whatever else Spark is told](spark-scheduling.md)
 - [Reserving a Spark statement by stages](spark-stages.md)
 - [Files that Spark opens without a plan](spark-unplanned-reads.md)
+- [Three refusals in place of three guesses in Spark](spark-refusals.md)
 - [The relay](relay.md)
 - [Broken reads](relay-broken-reads.md)
 - [Sharing out a link](spare-links.md)

@@ -21,3 +21,5 @@ A filter on the bucket's column also changes plain Spark's partitions, so such a
 **Cost.** Such a query reads its table whole at one site, and is refused if no site may have all of it.
 
 **Tests.** `BucketsTest`, and `Layouts` in `testing/spark/run leases`. On real processes, 26 more statements over three shards matched plain Spark, the undone fix's `dropDuplicates` among them.
+
+**Since then,** a read by bucket [is refused](spark-refusals.md#buckets), and that has replaced this fix and its tests.

@@ -15,3 +15,5 @@ PySpark's own writers call for each part separately, so their parts are known by
 **Cost.** An overwrite reads the old model once, and needs room for it in `spark.local.dir`.
 
 **Test.** `ModelSaveTest`.
+
+**Since then,** an overwrite of a model [is refused](spark-refusals.md#saved-models), and that has replaced this fix and its tests.

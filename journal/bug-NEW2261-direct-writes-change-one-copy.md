@@ -15,3 +15,5 @@ An instance put in Hadoop's cache is lost at the first `close`. A Java agent nee
 **Cost.** Each change on the driver resolves the folders' real paths. A program that updated its own site's copy in this way must do so outside Spark.
 
 **Tests.** `JobGateTest.theDriversOwnCodeDoesNotChangeOneOfSeveralCopies` and `anRddIsNotCheckpointedInOneOfSeveralCopies`.
+
+**Since then,** copies [must be read-only](spark-refusals.md#copies), and that has replaced the subclasses and their tests.

@@ -14,3 +14,5 @@ What passes no such class is [NEW2361](bug-NEW2361-java-io-changes-one-copy.md).
 **Cost.** Each change by a task resolves the folders' real paths.
 
 **Tests.** `JobGateTest.fileContextDoesNotChangeOneOfSeveralCopies`, and `Refusals` in `testing/spark/run safety`.
+
+**Since then,** copies [must be read-only](spark-refusals.md#copies), and that has replaced the subclasses and their tests.

@@ -9,3 +9,5 @@ A tester that was a model found it on real processes. [NEW2049](bug-NEW2049-refu
 **Fix.** A name counts only if the class in the model's metadata has such a part.
 
 **Test.** `ModelSaveTest.aLaterRefusalDoesNotUndoASaveFromPython`.
+
+**Since then,** an overwrite of a model [is refused](spark-refusals.md#saved-models), and that has replaced this fix and its tests.

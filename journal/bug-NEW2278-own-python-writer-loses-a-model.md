@@ -18,3 +18,5 @@ NEW2374's fix has since moved the copy beside the model, and makes it before the
 
 **Tests.** `ModelSaveTest.aRefusalOfAnyLaterCallOfAPythonWriterLosesNeitherModel` and `aQueryBeforeAPythonWritersFirstWriteIsPartOfItsSave`.
 With real PySpark, a save outlasted 8 s of a full site, and a refused one kept the old model.
+
+**Since then,** an overwrite of a model [is refused](spark-refusals.md#saved-models), and that has replaced this fix and its tests.

@@ -20,3 +20,5 @@ What it cannot see is [NEW2500](bug-NEW2500-other-partitions-than-the-buckets.md
 **Cost.** A query that ignores buckets is planned twice. A sample of those two cases is refused even without a seed, since Spark gives it one at once, and even after a shuffle. That includes MLlib's own samples, and [PySpark's sorts](bug-NEW2503-sort-refused-as-a-sample.md).
 
 **Tests.** `BucketsTest`, and `Layouts` and `Refusals` in `testing/spark/run short`. With real PySpark, 23 programs gave plain Spark's rows or that refusal.
+
+**Since then,** a read by bucket [is refused](spark-refusals.md#buckets), and that has replaced this fix and its tests.

@@ -11,3 +11,5 @@ A tester that was a model found it on real processes: 199 files in place of 8. I
 **Cost.** Such a write reads its table whole at one site.
 
 **Test.** `BucketsTest.aSortedWriteKeepsTheBuckets`.
+
+**Since then,** a read by bucket [is refused](spark-refusals.md#buckets), and that has replaced this fix and its tests.

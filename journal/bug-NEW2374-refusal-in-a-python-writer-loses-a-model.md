@@ -18,3 +18,5 @@ The copy is deleted only when the old model has been put back.
 
 **Tests.** `ModelSaveTest.aRefusedQueryOfAPipelinesOwnStageLosesNoModel`, `theOldModelOutlastsAnUnseenRefusalAndAFailedRetry` and `anOverwriteFromPythonIsRefusedIfNoCopyMayLieBesideTheModel`.
 The first used to ask for the old model at its own path. That never passed, and is kept as an expected failure of [NEW2372](bug-NEW2372-refusal-leaves-half-a-model.md).
+
+**Since then,** an overwrite of a model [is refused](spark-refusals.md#saved-models), and that has replaced this fix and its tests.

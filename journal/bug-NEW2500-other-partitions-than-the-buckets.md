@@ -1,6 +1,6 @@
 # NEW2500. A cache or RDD of a bucketed table's sums can have other partitions than in plain Spark
 
-Status: open
+Status: fixed
 
 A developer that was a model found it while fixing [NEW2360](bug-NEW2360-late-sample-of-bucketed-sums.md), of which it is the rest. The rows are right.
 
@@ -10,4 +10,6 @@ A sorted write of restricted sums has the shuffle's files too: a tester that was
 
 **Right.** Plain Spark's partitions. No site may have all of some restricted tables, and to refuse all code that could look at a partition would refuse every RDD.
 
-**Expected failure.** `BucketsTest.restrictedSumsHavePlainSparksPartitions`, and `testing/bugs/run --scripts NEW2500`.
+**Fix.** [A read by bucket is refused](spark-refusals.md#buckets) until `spark.sql.sources.bucketing.enabled` is false. Plain Spark then shuffles too, and has the same partitions. `Buckets` and `Samples` had 250 lines, and `Steps.checkNoBuckets` has 20.
+
+**Tests.** `BucketsTest.aCacheOrAnRddByBucketIsRefused` failed before. `Refusals`, in `testing/spark/run safety`, compares samples of restricted sums with plain Spark's once buckets are off.

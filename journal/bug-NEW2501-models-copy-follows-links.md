@@ -12,3 +12,5 @@ A read through a link to restricted rows was refused, but after an overwrite the
 **Cost.** With a restricted folder, each file of the old model is checked. A relative link that leaves the model's folder leads nowhere until the copy is moved back.
 
 **Tests.** `ModelSaveTest.copiesOfAModelKeepItsLinksModesAndNames` and `aModelWithAHardLinkToStricterRowsIsNotCopied`.
+
+**Since then,** an overwrite of a model [is refused](spark-refusals.md#saved-models), and that has replaced this fix and its tests.

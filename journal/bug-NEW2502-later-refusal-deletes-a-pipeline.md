@@ -17,3 +17,5 @@ An unrelated write into a stage's folder waits too.
 
 **Tests.** `ModelSaveTest.aRefusedWriteThatTheModelDoesNotNeedLeavesIt`, `refusedMetadataLeavesAModelThatWasSavedWithoutAny`, `aRefusalBringsBackNoModelWhoseSuccessorWasMovedAway` and `aRefusalOfAPartThatTheMetadataListsUndoesTheSave`.
 The pipeline's metadata in that class now lists its stage, as PySpark's does.
+
+**Since then,** an overwrite of a model [is refused](spark-refusals.md#saved-models), and that has replaced this fix and its tests.
