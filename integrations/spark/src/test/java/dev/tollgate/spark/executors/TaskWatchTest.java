@@ -275,7 +275,7 @@ class TaskWatchTest {
     void aTaskThatWritesOnlyScratchFilesIsRunAgainAfterItsExecutorHasStoppedIt() throws Exception {
         try (Slots slots = Slots.repeatable(
                 SITE,
-                1,
+                () -> 1,
                 () -> began.getCount() == 0 && interrupted.getCount() > 0 ? Duration.ZERO : Duration.ofHours(1))) {
             JavaFutureAction<Void> job = startTask(slots);
             interrupted.await();
