@@ -11,9 +11,9 @@ import dev.tollgate.spark.write.DeltaWrite;
 import dev.tollgate.spark.write.Destinations;
 import dev.tollgate.spark.write.DroppedTable;
 import dev.tollgate.spark.write.FileWrite;
+import dev.tollgate.spark.write.IcebergWrite;
 import dev.tollgate.spark.write.JdbcAppend;
 import dev.tollgate.spark.write.Recaching;
-import dev.tollgate.spark.write.IcebergWrite;
 import dev.tollgate.spark.write.VariableWrite;
 import java.util.Optional;
 import org.apache.spark.sql.SparkSession;
@@ -49,7 +49,8 @@ final class PlanRule extends Rule<SparkPlan> {
         }
         if (Plans.nodes(plan)
                 .anyMatch(step -> step instanceof BatchScanExec scan && AllowList.isIcebergs(scan.table()))) {
-            return placed(IcebergScan.putIn(plan, Application.of(session).settings.folders()));
+            return placed(
+                    IcebergScan.putIn(plan, Application.of(session).settings.folders()));
         }
         return plan instanceof CommandResultExec || plan instanceof LocalTableScanExec ? plan : placed(plan);
     }

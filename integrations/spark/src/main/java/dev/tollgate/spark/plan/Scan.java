@@ -105,7 +105,8 @@ public final class Scan {
         }
         shards = shardsOf(files);
         folders.checkLinks(paths);
-        shards.forEach(shard -> folders.checkLinks(shard.deletes().stream().map(FileStatus::getPath).toList()));
+        shards.forEach(shard -> folders.checkLinks(
+                shard.deletes().stream().map(FileStatus::getPath).toList()));
         if (source() == null) {
             new Listing(step, folders).check(paths, byFolder(files).keySet());
         }

@@ -56,7 +56,10 @@ public final class ListedFilesRdd extends RDD<InternalRow> {
      * @param step the scan's plan, from which its reads are foreseen. Null if it may be left before its end, as under a LIMIT.
      */
     public ListedFilesRdd(
-            RDD<InternalRow> scan, Configuration conf, Map<String, List<Wanted>> copied, @Nullable FileSourceScanExec step) {
+            RDD<InternalRow> scan,
+            Configuration conf,
+            Map<String, List<Wanted>> copied,
+            @Nullable FileSourceScanExec step) {
         super(scan, scan.elementClassTag());
         this.scan = scan;
         this.conf = new SerializableConfiguration(conf);

@@ -184,9 +184,7 @@ final class Demand {
         boolean atHome = work.staysAtHome()
                 || (!withOutput && run.site().equals(home) && work.part.steps().allows(home));
         List<String> only = atHome ? List.of(home) : work.part.steps().sites();
-        String group = inputsToRun(work) > 1 || only != null || tableSite != null
-                ? "join-" + first
-                : null;
+        String group = inputsToRun(work) > 1 || only != null || tableSite != null ? "join-" + first : null;
         boolean belongsAtItsData = estimates.belongsAtItsData(work);
         for (Shard shard : work.shards()) {
             boolean leads = inputs.size() == first;

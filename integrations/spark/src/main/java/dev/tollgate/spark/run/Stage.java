@@ -134,7 +134,8 @@ final class Stage {
     }
 
     private void openSlots(String site) {
-        slots.computeIfAbsent(site, name -> Slots.repeatable(settings.site(site), () -> lease.coresAt(site), lease::timeLeft));
+        slots.computeIfAbsent(
+                site, name -> Slots.repeatable(settings.site(site), () -> lease.coresAt(site), lease::timeLeft));
     }
 
     /** The works at a site share its slots, so a long one can use the cores that a short one leaves. */
@@ -228,8 +229,7 @@ final class Stage {
             String site, String id, Demand.Inputs inputs, Work work, @Nullable List<FilePartition> slice) {
         List<SiteJob.Read> all = new ArrayList<>();
         work.shards()
-                .forEach(shard ->
-                        all.add(read(id, inputs, all.size(), site, shard, all.isEmpty() ? slice : null)));
+                .forEach(shard -> all.add(read(id, inputs, all.size(), site, shard, all.isEmpty() ? slice : null)));
         return all;
     }
 
