@@ -91,7 +91,6 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../README.md#known-iss
 - [Reading buckets with no mount](object-stores.md)
 - [Spark's shadow mode](spark-shadow.md)
 - [Three refusals in place of three guesses in Spark](spark-refusals.md)
-- [The relay](relay.md)
 - [Broken reads](relay-broken-reads.md)
 - [How copies of a file are compared](comparing-copies.md)
 - [Reading a far site's files in two round trips](remote-reads.md)

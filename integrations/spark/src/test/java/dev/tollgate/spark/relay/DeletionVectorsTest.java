@@ -117,6 +117,7 @@ class DeletionVectorsTest {
         return new OwnContextRdd<>(new ListedFilesRdd(
                 scan.execute(),
                 spark.sessionState().newHadoopConfWithOptions(scan.relation().options()),
-                copies.of(shard)));
+                copies.of(shard),
+                scan));
     }
 }
