@@ -263,6 +263,26 @@ class IcebergTest {
         refused(() -> session.sql("INSERT INTO ice.db.avro SELECT * FROM ice.db.orc"), "io-impl");
     }
 
+    /** The class cannot be loaded, so any other error shows that the catalog tried to use it. */
+    @Test
+    void anotherFileIoIsRefusedBeforeItIsMade() {
+        SparkSession session = spark.newSession();
+        session.conf().set("spark.sql.catalog.ice.jdbc.init-catalog-tables", false);
+        session.conf().set("spark.sql.catalog.ice.io-impl", "example.MissingFileIO");
+        refused(() -> session.sql("SELECT * FROM ice.db.avro"), "io-impl");
+    }
+
+    @Test
+    void aLinkGivesRestrictedFilesNoLooserRules() throws IOException {
+        create("linked", "own", "'a' = 'b'");
+        Path data = lake.resolve("own/linked/data");
+        Files.createSymbolicLink(data, Files.move(data, lake.resolve("summed/moved")));
+        refused(() -> cut("SELECT id FROM ice.db.linked"), "symbolic or hard link");
+        Files.delete(data);
+        Files.createSymbolicLink(data, Files.move(lake.resolve("summed/moved"), lake.resolve("secret/moved")));
+        refused(() -> spark.sql("DELETE FROM ice.db.linked WHERE id < 1000"), "The manifests of");
+    }
+
     private static void create(String table, String folder, String properties) {
         plain("CREATE TABLE ice.db.%s USING iceberg LOCATION '%s/%s/%1$s' TBLPROPERTIES (%s)"
                         .formatted(table, lake, folder, properties)
