@@ -48,9 +48,9 @@ class SharingTest {
     void aHolderThatTurnsToAnotherNodeTakesNothingThatItCannotUse() {
         Placement.Reserved needs = new Placement.Reserved(Map.of("b", CORES), Map.of("a>b", 400L));
         world.hold("first", "x", 1, 0, needs);
-        world.hold("second", "x", 2, 0, Map.of("b", CORES));
+        world.hold("second", "y", 2, 0, Map.of("b", CORES));
         world.run(2 * SECOND);
-        SpeedDesk second = world.desks.get("x");
+        SpeedDesk second = world.desks.get("y");
         Runnable secondKeepsItsShare = () ->
                 second.watch("second", world.now, seen -> assertThat(seen.speed()).isEqualTo(0.75));
 
