@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Test;
 
 /** A leader's reports reach the agent of site a, where a rigid job has 55 of the 100 cores. */
 class NeedlessStopsTest {
-    private static final Claim JOB = new Claim("job", "t", 1, 0, Map.of("a", 55_000L), 1, new Rigid(1, true));
+    private static final Claim JOB = new Claim("job", "t", 1, 0, Map.of("a", 55_000L), 1, false, new Rigid(1, true));
 
     private final OneCell cell = new OneCell(
             new Topology(
