@@ -90,6 +90,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../README.md#known-iss
 - [How a relay knows that a file is whole](file-versions.md)
 - [Reading buckets with no mount](object-stores.md)
 - [Spark's shadow mode](spark-shadow.md)
+- [Three refusals in place of three guesses in Spark](spark-refusals.md)
 - [Broken reads](relay-broken-reads.md)
 - [How copies of a file are compared](comparing-copies.md)
 - [Reading a far site's files in two round trips](remote-reads.md)

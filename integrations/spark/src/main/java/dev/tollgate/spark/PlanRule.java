@@ -1,29 +1,32 @@
 package dev.tollgate.spark;
 
-import dev.tollgate.spark.plan.Buckets;
+import dev.tollgate.spark.iceberg.IcebergScan;
+import dev.tollgate.spark.plan.AllowList;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Steps;
 import dev.tollgate.spark.run.Application;
-import dev.tollgate.spark.run.ModelSave;
 import dev.tollgate.spark.run.PlacedExec;
 import dev.tollgate.spark.settings.Settings;
 import dev.tollgate.spark.write.DeltaWrite;
 import dev.tollgate.spark.write.Destinations;
 import dev.tollgate.spark.write.DroppedTable;
 import dev.tollgate.spark.write.FileWrite;
+import dev.tollgate.spark.write.IcebergWrite;
 import dev.tollgate.spark.write.JdbcAppend;
 import dev.tollgate.spark.write.Recaching;
 import dev.tollgate.spark.write.VariableWrite;
+import java.util.Optional;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.rules.Rule;
+import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.execution.CommandResultExec;
 import org.apache.spark.sql.execution.LocalTableScanExec;
-import org.apache.spark.sql.execution.QueryExecution;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.UnionExec;
 import org.apache.spark.sql.execution.command.DataWritingCommandExec;
 import org.apache.spark.sql.execution.command.ExecutedCommandExec;
 import org.apache.spark.sql.execution.command.v2.SetVariableExec;
+import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec;
 
 /** Puts all of a plan that reads or computes rows inside a {@link PlacedExec}. */
@@ -36,33 +39,24 @@ final class PlanRule extends Rule<SparkPlan> {
 
     @Override
     public SparkPlan apply(SparkPlan plan) {
+        Plans.nodes(plan).forEach(Steps::checkNoBuckets);
         if (isCommand(plan)) {
-            return ModelSave.keptOnRefusal(() -> command(plan));
+            return command(plan);
         }
         if (plan instanceof UnionExec && Plans.children(plan).stream().allMatch(PlanRule::isCommand)) {
             throw new PlacementException("Tollgate admits each INSERT by itself, so a refusal of one could not undo"
                     + " those before it. Write each as a statement of its own.");
         }
+        if (Plans.nodes(plan)
+                .anyMatch(step -> step instanceof BatchScanExec scan && AllowList.isIcebergs(scan.table()))) {
+            return placed(
+                    IcebergScan.putIn(plan, Application.of(session).settings.folders()));
+        }
         return plan instanceof CommandResultExec || plan instanceof LocalTableScanExec ? plan : placed(plan);
     }
 
-    /** A DataFrame keeps its first plan, so one that ignores buckets may yet become an RDD, which needs them. */
-    private SparkPlan placed(SparkPlan plan) {
-        if (Steps.holdsObjects(plan)) {
-            return Plans.mapChildren(plan, this::placed);
-        }
-        Buckets.PlainPlan plain = Buckets.plainPlanOf(plan).orElse(null);
-        if (plain == null) {
-            return PlacedExec.of(plan);
-        }
-        SparkPlan whole = QueryExecution.prepareExecutedPlan(
-                (org.apache.spark.sql.classic.SparkSession) session,
-                plain.plan().clone());
-        if (Plans.nodes(whole).noneMatch(step -> step instanceof PlacedExec rows && Buckets.shape(rows.plan()))) {
-            return PlacedExec.of(plan);
-        }
-        return PlacedExec.ignoringBuckets(
-                plan, plain.mayGoHome() && whole instanceof PlacedExec rows ? rows.plan() : null);
+    private static SparkPlan placed(SparkPlan plan) {
+        return Steps.holdsObjects(plan) ? Plans.mapChildren(plan, PlanRule::placed) : PlacedExec.of(plan);
     }
 
     /** One that has no child reads rows by a query of its own. */
@@ -70,6 +64,10 @@ final class PlanRule extends Rule<SparkPlan> {
         Settings settings = Application.of(session).settings;
         if (command instanceof SetVariableExec set) {
             return VariableWrite.guarded(set, settings.sites().keySet());
+        }
+        Optional<Table> iceberg = AllowList.icebergTarget(command);
+        if (iceberg.isPresent()) {
+            return IcebergWrite.guarded(command, iceberg.get(), settings.folders());
         }
         Destinations destinations = new Destinations(session, settings.folders());
         try {
