@@ -16,6 +16,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../README.md#known-iss
 - [Room for dashboards among waves of batch](protection.md)
 - [Fair spare, and what a new leader keeps](fair-spare.md)
 - [Preemption without revoking anything](preemption.md)
+- [Idle guarantees are lent as spare](lending-guarantees.md)
 - [Telling holders their speeds](spare-sites.md)
 - [Which holders may be slowed, and how](holders-and-speeds.md)
 - [A faster replay](replay-speed.md)

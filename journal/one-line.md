@@ -76,3 +76,18 @@ Each entry is one replay: the percent of value missed, the percent of work on ti
 
 The order by age, in place of the time by which a query must start, lost. With waiting it missed 2.61% of `ctc` and 4.39% of `facebook`. Commit 6de82da0 has it as `-Dage=true`.
 So the new order is nearly all of the gain in `ctc`'s misses, and none of that in its bill. The other changes were not replayed one by one.
+
+## A query that passes through a hold
+
+Release 0.5.0 mended the third design meanwhile, and nine of its cases failed on this one. In each, a query of value 1e9 takes held room for 3 s, and the hold must outlast it.
+
+| mend | cases that still failed |
+| --- | --- |
+| The owner and the bidder count a hold's cost for no more than when they agreed to it, as in [NEW2329](bugs/bug-NEW2329-hold-ends-after-a-pass.md). | 2 |
+| Under a hold, a cell states its ends anew whenever its use changes. | 2, one of them new |
+| The owner counts no more of the stated ends than the others use. | 0 |
+
+The last two are one mistake, in both directions: the ends and the use were from different moments. A third cell's booking was in its need at once, but in its ends only after the next sweep.
+So the owner saw 30 cores that would never end, and dropped the hold. Once the ends came at once, they came before the loan. The owner then counted on the release of 30 cores that it had not yet lent, and gave as many to cheap waiters.
+
+The tests are `LineAcrossLeadersTest.roomThatAHoldGivesUpGoesToNoCheapWaiter` and its neighbours.

@@ -12,3 +12,5 @@ In a replay, a tenant has 80 of 100 cores guaranteed. Its one query gets a floor
 The baselines ignore guarantees, as before. A cluster's own sharing, in `core/spare`, is not switched on, and will need the same pools when it is.
 
 **Test.** `GuaranteedSpareTest`.
+
+**Since then.** [Idle guarantees are lent](../lending-guarantees.md). The guaranteed query is still on time, since its tenant has those cores first.

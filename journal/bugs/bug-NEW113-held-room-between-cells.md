@@ -22,3 +22,5 @@ The owner asks for room only once it has judged the hold by the borrowers' own e
 **Test.** `LineAcrossLeadersTest.roomIsHeldThoughTheLargeQuerysCellRunsALongOneThere`, `roomIsHeldForTheOwnersQueryAmongAnotherCellsSmallOnes`, and the same with three cells and a guarantee. The tests of NEW78 and NEW79 still pass.
 
 **Cost.** A borrower's small queries now wait for a hold, as the owner's do. A leader of 0.4.0 ignores the request.
+
+**Since then.** [One line](../one-line.md) has replaced this design, and passes the same tests.

@@ -17,3 +17,5 @@ Found by a model's reading of the code, and shown in the simulation. It was not 
 **Cost.** The hold begins one plan later, since the first only asks.
 
 **Cost in formats.** While it is asked, a borrower gossips when its queries end, about once a second.
+
+**Since then.** [One line](../one-line.md) has replaced this design, and passes the same tests.

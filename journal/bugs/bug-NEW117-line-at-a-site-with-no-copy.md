@@ -13,3 +13,5 @@ Every site is full, and cores fall free at one to which the first query could se
 **Test.** `TenantLimitsTest.roomAtASiteWithNoCopyGoesToTheFirstInLine`.
 
 **Cost.** Up to four more plans for a release.
+
+**Since then.** [One line](../one-line.md) has replaced this design, and passes the same tests.

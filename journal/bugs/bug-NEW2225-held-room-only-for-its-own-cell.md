@@ -17,3 +17,5 @@ A borrower's hold also ended afterwards: [NEW2329](bug-NEW2329-hold-ends-after-a
 **Test.** `LineAcrossLeadersTest.anotherCellsQueryThatIsWorthMoreThanAHoldTakesItsRoom` was the expected failure. It now also has a borrower as the holder, a third cell, and guarantees. Cheaper queries are still refused, and the waiter is still admitted.
 
 **Cost.** One more field in each half of the gossip, which 0.4.0 neither sends nor reads. If several other cells have holds on one resource, a query must outrank them all.
+
+**Since then.** [One line](../one-line.md) has replaced this design, and passes the same tests. A hold is no longer a part of any cell's use, so every cell lends it by one rule. That took [two more mends](../one-line.md#a-query-that-passes-through-a-hold).

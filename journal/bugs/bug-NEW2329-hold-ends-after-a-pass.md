@@ -9,3 +9,5 @@ Found by a tester that was a model, on real processes. Release 0.4.0 passes that
 **Fix.** The owner counts that cost for no more than when it agreed to the hold. It still checks the start, and what the hold has turned away.
 
 **Test.** `LineAcrossLeadersTest.aBorrowersHoldOutlastsAQueryThatPassesThroughIt`.
+
+**Since then.** In [one line](../one-line.md#a-query-that-passes-through-a-hold), both the owner and the waiter's cell judge a hold, so both cap its cost.

@@ -29,3 +29,5 @@ Offers in vain also have a budget of 100 plans a second, plus four for each offe
 **Run again.** The whole of `storm` takes 48 s with no waits and 210 s with them, on a busy machine. That is within the five times that the case allows, but not by much.
 
 **Cost.** While a cell is past that budget, freed room may be offered later, by about 10 ms for each line that rests.
+
+**Since then.** [One line](../one-line.md) has replaced this design. Each line has a credit of failed plans, and `PlansOfALongLineTest` still passes. `Offers` and its test are gone.

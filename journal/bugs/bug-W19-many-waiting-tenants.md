@@ -13,3 +13,5 @@ Status: fixed
 **What lost.** A shortlist of the best tenants, renewed now and then, is simpler, but would pass over a tenant whose running work has just ended.
 
 **Test.** `RankedQueueTest` holds the order against a full scan in random runs, and counts the offers that a turn weighs among 10,000 tenants.
+
+**Since then.** [One line](../one-line.md) has replaced the tournament with a sorted map. Its `RankedQueueTest` checks the same two things.
