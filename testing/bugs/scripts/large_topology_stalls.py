@@ -23,7 +23,7 @@ def case() -> Verdict:
         key = need(cluster.admit_any("a", pinned(5, lease_s=LEASE_S)), "an admission")
         topology["sites"] += [{"name": site, "region": "r", "servers": 300, "cores_per_server": 32} for site in more]
         topology["tenants"] = [{"name": f"t{n}", **LIMITS, "guaranteed_cores": guarantees} for n in range(1000)]
-        applied = pool.submit(cluster.sure, "PUT", "/v1/topology", topology, seconds=30)
+        applied = pool.submit(cluster.sure, "PUT", "/v1/topology?base_version=1", topology, seconds=30)
         calm_renewals = 0
         while calm_renewals < 30:
             began = time.monotonic()

@@ -78,7 +78,8 @@ class Cluster(Workspace):
         return record
 
     def apply(self, topology: Json) -> None:
-        status, answer = self.sure("PUT", "/v1/topology", topology)
+        version = self.sure("GET", "/v1/topology")[1]["version"]
+        status, answer = self.sure("PUT", f"/v1/topology?base_version={version}", topology)
         need(status == 200, f"the topology to be applied: {status} {answer}")
 
     def health(self, node: str) -> Reply:

@@ -220,7 +220,7 @@ class ApiTest {
         assertThat(eu.get("/v1/topology").at("/topology/sites/2/name")).isEqualTo("ams");
         assertThat(eu.get("/v1/capacity").json().findValuesAsText("name")).contains("ams");
         String yaml = "sites: [{name: fra, region: eu, servers: 1, cores_per_server: 1}]";
-        assertThat(fra.put("/v1/topology", yaml).at("/detail")).contains("leaves out 'iad'");
+        assertThat(fra.put("/v1/topology?base_version=2", yaml).at("/detail")).contains("leaves out 'iad'");
     }
 
     @Test

@@ -26,7 +26,7 @@ class SuccessorTest {
                     .replace("fra", "sin")
                     .replace("60,", "60, \"lease_s\": 600, \"max_wait_s\": 100, \"compute_sites\": [\"sin\"],");
             await(() -> ap.put("/v1/queries/q@sin", query).at("/decision").equals("admit"));
-            await(() -> us.put("/v1/cells/us", "{\"sites\": [\"sin\"]}").status() == 200);
+            await(() -> change(us, "/v1/cells/us", "{\"sites\": [\"sin\"]}").status() == 200);
 
             await(() -> ap.get("/metrics")
                     .text()
@@ -35,14 +35,18 @@ class SuccessorTest {
             nodes.stop("eu");
             await(() -> us.post("/v1/cells/eu/fence", "").status() == 200);
             String adding = "{\"create\": true, \"sites\": [\"fra\"]}";
-            await(() -> us.put("/v1/cells/eu-2", adding).status() == 200);
-            await(() -> us.put("/v1/cells/eu-2", adding).status() == 200);
+            await(() -> change(us, "/v1/cells/eu-2", adding).status() == 200);
+            await(() -> change(us, "/v1/cells/eu-2", adding).status() == 200);
 
             nodes.stop("ap");
             nodes.stop("us");
             nodes.start(nodes.deciding(), "us");
             String edited = Json.text(Nodes.THREE_CELLS.topology().withAdmissionUsd(5.0));
-            await(() -> us.put("/v1/topology", edited).status() == 200);
+            await(() -> change(us, "/v1/topology", edited).status() == 200);
         }
+    }
+
+    private static Calls.Reply change(Calls node, String path, String body) {
+        return node.put(path + "?base_version=" + node.get("/v1/topology").at("/version"), body);
     }
 }

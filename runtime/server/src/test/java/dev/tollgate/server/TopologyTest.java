@@ -2,7 +2,6 @@ package dev.tollgate.server;
 
 import static dev.tollgate.server.Calls.query;
 import static dev.tollgate.server.Nodes.await;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
@@ -17,10 +16,7 @@ import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.server.routing.Envelope;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
-import java.net.Socket;
-import java.net.URI;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
@@ -73,13 +69,13 @@ class TopologyTest {
             }
             return synced(request instanceof Request.Amend ? SECOND : FIRST);
         };
-        Calls.Reply early = agent.put("/v1/topology?timeout_s=1", Json.text(WITH_AMS));
+        Calls.Reply early = agent.put("/v1/topology?base_version=1&timeout_s=1", Json.text(WITH_AMS));
         assertThat(early.status() == 503
                         || early.json().path("lacking_cells").toString().contains("us"))
                 .as(early.text())
                 .isTrue();
         goBy(us, SECOND);
-        assertThat(answered(() -> agent.put("/v1/topology", Json.text(WITH_AMS)))
+        assertThat(answered(() -> agent.put("/v1/topology?base_version=1", Json.text(WITH_AMS)))
                         .json()
                         .get("lacking_cells")
                         .toString())
@@ -106,38 +102,30 @@ class TopologyTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"/v1/topology", "/v1/cells/us"})
-    void aChangeWithNoVersionIsDroppedOnceItsCallerHasLeft(String path) throws Exception {
-        startToChange();
-        sendBare(path, path.equals("/v1/topology") ? Json.text(WITH_AMS) : "{\"sites\": [\"fra\"]}")
-                .close();
+    void aChangeThatStatesNoVersionIsRefusedSinceItMayBeALateCopy(String path) throws Exception {
+        start(FIRST, eu, us, ap);
+        eu.holds = request -> request instanceof Request.Amend || request instanceof Request.Assign;
+        String body = path.equals("/v1/topology") ? Json.text(WITH_AMS) : "{\"sites\": [\"fra\"]}";
 
-        await(() -> !eu.held.isEmpty() || hasRefusedAChange());
+        Calls.Reply reply = agent.put(path + "?timeout_s=1", body);
+
+        assertThat(reply.status()).isEqualTo(428);
+        assertThat(reply.at("/field")).isEqualTo("base_version");
+        assertThat(reply.at("/detail")).contains("Add ?base_version=N");
         assertThat(eu.held).isEmpty();
     }
 
     @Test
-    @KnownBug("NEW2100")
-    void aLateCopyOfAChangeIsDroppedThoughItsConnectionHasNotClosedYet() throws Exception {
-        startToChange();
+    void aLateCopyOfAChangeIsRefusedThoughItsConnectionHasNotClosedYet() throws Exception {
+        start(FIRST, eu, us, ap);
+        eu.holds = Request.Amend.class::isInstance;
         ClusterConfig third = SECOND.amend(WITH_AMS.withAdmissionUsd(5.0));
         List.of(eu, us, ap).forEach(leader -> goBy(leader, third));
 
-        try (Socket unused = sendBare("/v1/topology", Json.text(WITH_AMS))) {
-            await(() -> !eu.held.isEmpty() || hasRefusedAChange());
-            assertThat(eu.held).isEmpty();
-        }
-    }
-
-    @Test
-    void aMoveWithNoVersionThatAnotherChangeOvertakesMayBeRepeated() throws Exception {
-        start(FIRST, eu, us, ap);
-        eu.answers = request ->
-                request instanceof Request.Assign ? new Answer.Invalid("base_version", "is 1.") : synced(FIRST);
-        await(() -> {
-            Calls.Reply reply = agent.put("/v1/cells/us", "{\"sites\": [\"fra\"]}");
-            assertThat(reply.status()).isEqualTo(503);
-            return reply.text().contains("Another change came first");
-        });
+        assertThat(answered(() -> agent.put("/v1/topology?base_version=1", Json.text(WITH_AMS)))
+                        .status())
+                .isEqualTo(409);
+        assertThat(eu.held).isEmpty();
     }
 
     @Test
@@ -186,7 +174,7 @@ class TopologyTest {
     void nothingMovesToACellThatIsDown() throws Exception {
         start(FIRST, eu, us);
         eu.holds = Request.Assign.class::isInstance;
-        assertThat(agent.put("/v1/cells/ap?timeout_s=60", "{\"sites\": [\"fra\"]}")
+        assertThat(agent.put("/v1/cells/ap?base_version=1&timeout_s=60", "{\"sites\": [\"fra\"]}")
                         .at("/detail"))
                 .contains("These do not", "ap");
         assertThat(eu.held).isEmpty();
@@ -348,21 +336,6 @@ class TopologyTest {
                 .isEqualTo("to");
     }
 
-    private void startToChange() throws Exception {
-        start(FIRST, eu, us, ap);
-        eu.holds = request -> request instanceof Request.Amend || request instanceof Request.Assign;
-    }
-
-    private Socket sendBare(String path, String body) throws IOException {
-        URI node = URI.create(nodes.url("iad"));
-        Socket caller = new Socket(node.getHost(), node.getPort());
-        caller.getOutputStream()
-                .write("PUT %s HTTP/1.1\r\nHost: %s\r\nContent-Length: %d\r\n\r\n%s"
-                        .formatted(path, node.getAuthority(), body.length(), body)
-                        .getBytes(UTF_8));
-        return caller;
-    }
-
     private void start(ClusterConfig founding, ScriptedReplica... leaders) throws IOException {
         nodes = new Nodes(folder, founding)
                 .agent("iad", "iad")
@@ -394,9 +367,5 @@ class TopologyTest {
 
     private static Answer synced(ClusterConfig config) {
         return new Answer.Synced(1, config, List.of());
-    }
-
-    private boolean hasRefusedAChange() {
-        return agent.get("/metrics").text().matches("(?s).*path=\"/v1/(topology|cells)[^\"]*\",status=\"(408|503)\".*");
     }
 }

@@ -55,7 +55,8 @@ class DeploymentIT {
         assertThat(started).containsExactly("all-replica-1", "b-agent-1", "d-agent-1");
         try (TollgateClient admin = connect("admin.token", "all-replica-1")) {
             admin.request("GET", "/health", null, Map.class).get();
-            admin.request("PUT", "/v1/topology", Launch.FOUR_SITES, Map.class).get();
+            admin.request("PUT", "/v1/topology?base_version=1", Launch.FOUR_SITES, Map.class)
+                    .get();
         }
         nodes.get("all-replica-2").process.destroyForcibly().waitFor();
 

@@ -178,7 +178,8 @@ class LocalClusterIT {
                 .contains("Started 1 of 8");
         try (TollgateClient client = TollgateClient.connect(
                 ClientOptions.of(cluster.nodes().node("d-agent-1").url()))) {
-            client.request("PUT", "/v1/topology", Launch.FOUR_SITES, Map.class).get();
+            client.request("PUT", "/v1/topology?base_version=1", Launch.FOUR_SITES, Map.class)
+                    .get();
             assertThat(client.submit(Launch.queryFrom("d", "new@a")).get().mayRun())
                     .isTrue();
         }

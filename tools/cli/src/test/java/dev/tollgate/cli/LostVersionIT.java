@@ -57,16 +57,14 @@ class LostVersionIT {
     private void addASiteInALostVersionAndAgain() throws Exception {
         cluster.pause(replicasOf("eu", "ap"));
         Thread.sleep(2000); // Until they count as silent, and are sent no new version.
-        String lostVersion =
-                untilAnswered("na1", "PUT", "/v1/topology", withDxb("eu1")).body();
+        String lostVersion = apply("na1", withDxb("eu1")).body();
         cluster.kill(replicasOf("na"));
         cluster.resume(replicasOf("eu", "ap"));
         assertThat(Poll.until(
                         EVENTUALLY,
                         () -> call("eu1", "POST", "/v1/cells/na/fence", null).statusCode() == 200))
                 .isTrue();
-        String nextVersion =
-                untilAnswered("eu1", "PUT", "/v1/topology", withDxb("ap1")).body();
+        String nextVersion = apply("eu1", withDxb("ap1")).body();
 
         String first = untilAnswered("na1", "PUT", "/v1/queries/q@dxb", at("ap1", "q@dxb", 90))
                 .body();
@@ -86,8 +84,7 @@ class LostVersionIT {
                 Stream.of("a", "b", "c")
                         .map(name -> new TenantLimit(name, 5.0, null, null))
                         .toArray(TenantLimit[]::new));
-        assertThat(untilAnswered("eu1", "PUT", "/v1/topology", edited).statusCode())
-                .isEqualTo(200);
+        assertThat(apply("eu1", edited).statusCode()).isEqualTo(200);
         for (String tenant : List.of("a", "b", "c")) {
             assertThat(decision(at("eu1", tenant + "@na2", 1).withTenant(tenant)))
                     .isEqualTo("admit");
@@ -148,6 +145,16 @@ class LostVersionIT {
                 .filter(node -> node.role().equals("replica") && List.of(cells).contains(node.cell()))
                 .map(Node::name)
                 .toArray(String[]::new);
+    }
+
+    private HttpResponse<String> apply(String site, Topology topology) throws IOException, InterruptedException {
+        HttpResponse<String> response;
+        do {
+            String version =
+                    field(untilAnswered(site, "GET", "/v1/topology", null).body(), "version");
+            response = untilAnswered(site, "PUT", "/v1/topology?base_version=" + version, topology);
+        } while (response.statusCode() == 409);
+        return response;
     }
 
     private HttpResponse<String> untilAnswered(String site, String method, String path, Object body)

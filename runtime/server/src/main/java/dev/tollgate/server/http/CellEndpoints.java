@@ -20,8 +20,6 @@ import java.util.concurrent.CompletableFuture;
 
 /** Giving sites and quotas to a cell, and finding one that can decide a new ID. */
 final class CellEndpoints {
-    private static final Answer OVERTAKEN = new Answer.Unavailable("Another change came first.");
-
     private final ClusterRouter cluster;
     private final Spread spread;
 
@@ -72,37 +70,34 @@ final class CellEndpoints {
     }
 
     private void assign(HttpExchange exchange) {
-        BaseVersion inQuery = BaseVersion.inQueryOf(exchange);
+        String cell = exchange.variable();
         Deadline deadline = exchange.deadline();
         exchange.respondWith(
-                CompletableFuture.supplyAsync(
-                                () -> Documents.parse(exchange.body(), Assignment.class), EstateEndpoints.PARSER)
-                        .thenCombine(cluster.refresh(), (assignment, synced) -> assignment)
-                        .thenComposeAsync(
-                                assignment ->
-                                        assign(exchange, assignment, baseOf(assignment, exchange, inQuery), deadline),
-                                EstateEndpoints.PARSER),
+                CompletableFuture.supplyAsync(() -> parseMove(cell, exchange), EstateEndpoints.PARSER)
+                        .thenCombine(cluster.refresh(), (move, synced) -> move)
+                        .thenComposeAsync(move -> assign(move, deadline), EstateEndpoints.PARSER),
                 response -> response);
     }
 
-    private static BaseVersion baseOf(Assignment assignment, HttpExchange exchange, BaseVersion inQuery) {
-        return assignment.topology() == null
-                ? inQuery
-                : inQuery.or(
-                        "topology.version",
-                        () -> Documents.parse(exchange.body(), SavedTopology.AssignedBase.class)
+    private static Request.Assign parseMove(String cell, HttpExchange exchange) {
+        Assignment assignment = Documents.parse(exchange.body(), Assignment.class);
+        BaseVersion base = BaseVersion.statedIn(
+                exchange,
+                "topology.version",
+                () -> assignment.topology() == null
+                        ? null
+                        : Documents.parse(exchange.body(), SavedTopology.AssignedBase.class)
                                 .version());
+        return new Request.Assign(cell, assignment, base.version());
     }
 
-    private CompletableFuture<Response> assign(
-            HttpExchange exchange, Assignment assignment, BaseVersion base, Deadline deadline) {
-        String cell = exchange.variable();
+    private CompletableFuture<Response> assign(Request.Assign move, Deadline deadline) {
+        String cell = move.cell();
         ClusterConfig config = cluster.estate().charter();
-        long version = Objects.requireNonNullElse(base.version(), config.version());
         // A new cell starts only after this, and may not have by the time of a repeat.
         boolean givesToExisting = cluster.estate().cellIndex(cell) != Estate.NONE
                 && !new Amendment(config, cluster.fencedCells())
-                        .assign(cell, assignment)
+                        .assign(cell, move.assignment())
                         .equals(config);
         Set<String> excused = givesToExisting ? Set.of() : Set.of(cell);
         // What moves takes no work until every cell knows of that, so nothing is begun while one is silent.
@@ -115,14 +110,8 @@ final class CellEndpoints {
                                 "Every cell must answer, or be fenced. These do not: " + String.join(", ", silent)
                                         + ".");
                     }
-                    return base.confirm(exchange);
+                    return cluster.askFirstCell(move, deadline);
                 })
-                .thenCompose(awaited -> cluster.askFirstCell(new Request.Assign(cell, assignment, version), deadline))
-                .thenApply(answer -> base.version() == null
-                                && answer instanceof Answer.Invalid stale
-                                && stale.field().equals(BaseVersion.PARAMETER)
-                        ? OVERTAKEN
-                        : answer)
                 .thenCompose(answer -> answer instanceof Answer.Synced synced
                         ? onceSpread(synced, excused, deadline)
                         : CompletableFuture.completedFuture(Response.of(answer)));

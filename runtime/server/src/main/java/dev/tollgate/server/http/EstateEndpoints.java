@@ -155,23 +155,21 @@ final class EstateEndpoints {
     }
 
     private void amend(HttpExchange exchange) {
-        BaseVersion inQuery = BaseVersion.inQueryOf(exchange);
         Deadline deadline = exchange.deadline();
-        byte[] body = exchange.body();
         exchange.respondWith(
-                CompletableFuture.supplyAsync(() -> Edit.parse(body, inQuery), PARSER)
+                CompletableFuture.supplyAsync(() -> Edit.parse(exchange), PARSER)
                         .thenCompose(edit -> cluster.askFirstCell(new Request.Sync(), deadline)
-                                .thenCompose(
-                                        before -> edit.base.confirm(exchange).thenApply(awaited -> before))
                                 .thenComposeAsync(before -> amend(before, edit.topology, edit.base, deadline), PARSER)),
                 response -> response);
     }
 
     private record Edit(Topology topology, BaseVersion base) {
-        static Edit parse(byte[] body, BaseVersion inQuery) {
+        static Edit parse(HttpExchange exchange) {
+            byte[] body = exchange.body();
             return new Edit(
                     Documents.parse(body, Topology.class),
-                    inQuery.or(
+                    BaseVersion.statedIn(
+                            exchange,
                             "version",
                             () -> Documents.parse(body, SavedTopology.Base.class)
                                     .version()));

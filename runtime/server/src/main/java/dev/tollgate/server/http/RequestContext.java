@@ -13,7 +13,6 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +21,6 @@ final class RequestContext {
     private static final String POLICY = "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self';"
             + " connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
     private static final long LINGER_MS = 2000;
-    private static final long HANG_UP_MS = 20;
     private static final byte[] NO_BODY = new byte[0];
 
     private final HttpServerRequest request;
@@ -49,17 +47,6 @@ final class RequestContext {
     /** From any thread. */
     boolean hungUp() {
         return hungUp;
-    }
-
-    /**
-     * Whether the caller is still there, once the loop has read all that has arrived by now. A request that lay in a paused
-     * node is read before the end of its connection is. A timer runs only after the loop has looked at its sockets again.
-     */
-    CompletableFuture<Boolean> isStillAwaited() {
-        CompletableFuture<Boolean> awaited = new CompletableFuture<>();
-        loop.runOnContext(now -> loop.owner()
-                .setTimer(HANG_UP_MS, timer -> loop.runOnContext(later -> awaited.complete(!hungUp && !over))));
-        return awaited;
     }
 
     Context loop() {

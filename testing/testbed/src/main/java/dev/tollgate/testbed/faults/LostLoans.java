@@ -232,7 +232,7 @@ final class LostLoans {
         return taken;
     }
 
-    private static void resize(Stage stage, String name, double factor) {
+    private static void resize(Stage stage, String name, double factor) throws IOException, InterruptedException {
         Topology founded = stage.estate.topology();
         List<Site> sites = founded.sites().stream()
                 .map(site -> site.name().equals(name)
@@ -242,7 +242,7 @@ final class LostLoans {
         put(stage, new Topology(sites, founded.links(), founded.tenants()));
     }
 
-    private static void put(Stage stage, Topology edited) {
-        BlockingClient.await(stage.operator.request("PUT", "/v1/topology", edited, Object.class));
+    private static void put(Stage stage, Topology edited) throws IOException, InterruptedException {
+        stage.change("/v1/topology", edited, Object.class);
     }
 }

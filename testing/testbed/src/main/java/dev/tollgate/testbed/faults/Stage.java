@@ -2,6 +2,7 @@ package dev.tollgate.testbed.faults;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.deploy.ClusterFile.Node;
@@ -147,6 +148,15 @@ final class Stage {
 
     Node leader(Cell cell) throws IOException, InterruptedException {
         return leaderFirst(cell).get(0);
+    }
+
+    /** Puts a topology or a move, on top of whichever version is in force. */
+    <T> T change(String path, Object body, Class<T> answer) throws IOException, InterruptedException {
+        Poll.await(
+                Duration.ofMinutes(1),
+                () -> BlockingClient.await(operator.topology()).latest());
+        long version = BlockingClient.await(operator.topology()).version();
+        return BlockingClient.await(operator.request("PUT", path + "?base_version=" + version, body, answer));
     }
 
     CapacityView capacity() {

@@ -77,15 +77,16 @@ final class Steps {
         return stage.estate.cells().get(stage.estate.cellIndex(name));
     }
 
-    void move(String heir, List<String> sites, List<String> tenants, @Nullable Integer leasesEndInS) {
+    void move(String heir, List<String> sites, List<String> tenants, @Nullable Integer leasesEndInS)
+            throws IOException, InterruptedException {
         Assignment assignment = new Assignment(false, sites, tenants, null, leasesEndInS);
-        TopologyView answer = await(stage.operator.request("PUT", "/v1/cells/" + heir, assignment, TopologyView.class));
+        TopologyView answer = stage.change("/v1/cells/" + heir, assignment, TopologyView.class);
         stage.estate = new Estate(answer.charter());
         stage.verdict.note("moved " + sites + " and " + tenants + " to " + heir);
     }
 
     /** The runbook's step for a lost cell. */
-    void moveAllOf(String lost, String heir, int leasesEndInS) {
+    void moveAllOf(String lost, String heir, int leasesEndInS) throws IOException, InterruptedException {
         move(heir, cell(lost).sites(), stage.estate.tenantsOwnedBy(stage.estate.cellIndex(lost)), leasesEndInS);
     }
 

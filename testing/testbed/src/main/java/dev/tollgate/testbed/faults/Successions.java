@@ -144,13 +144,12 @@ final class Successions {
         }
     }
 
-    private static Estate giveEachCellAQuota(Stage stage) {
+    private static Estate giveEachCellAQuota(Stage stage) throws IOException, InterruptedException {
         Topology topology = stage.estate.topology();
         List<TenantLimit> limits = IntStream.range(0, stage.estate.cellCount())
                 .mapToObj(cell -> new TenantLimit("limited" + cell, QUOTA_CORES, null, null))
                 .toList();
-        await(stage.operator.request(
-                "PUT", "/v1/topology", new Topology(topology.sites(), topology.links(), limits), Object.class));
+        stage.change("/v1/topology", new Topology(topology.sites(), topology.links(), limits), Object.class);
         return new Estate(await(stage.operator.topology()).charter());
     }
 
@@ -180,8 +179,9 @@ final class Successions {
         return new Topology(sites, links, topology.tenants());
     }
 
-    private static TopologyView assign(Stage stage, String cell, Assignment assignment) {
-        return await(stage.operator.request("PUT", "/v1/cells/" + cell, assignment, TopologyView.class));
+    private static TopologyView assign(Stage stage, String cell, Assignment assignment)
+            throws IOException, InterruptedException {
+        return stage.change("/v1/cells/" + cell, assignment, TopologyView.class);
     }
 
     private static void requireAdmissions(Stage stage, long sinceUs, Cell except) {
