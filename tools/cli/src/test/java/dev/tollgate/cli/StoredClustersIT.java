@@ -62,7 +62,9 @@ class StoredClustersIT {
         "c850545e, checkpoints",
         "c850545e, logs",
         "529ccf88, checkpoints",
-        "529ccf88, logs"
+        "529ccf88, logs",
+        "9e0cba91, checkpoints",
+        "9e0cba91, logs"
     })
     void opensWhole(String release, String source) throws Exception {
         new Launch(
