@@ -1,5 +1,6 @@
 """Forks, files and sockets, against one scripted node. A request that is slow is only repeated."""
 
+import hashlib
 import json
 import multiprocessing
 import os
@@ -145,7 +146,8 @@ def test_the_token_follows_its_file(node: Node, tmp_path: Path) -> None:
     assert node.asked[-1][3] == "Bearer s3cret"
 
 
-def test_the_authority_follows_its_file_and_host_names_are_checked(tmp_path: Path) -> None:
+def secured_node(tmp_path: Path) -> Node:
+    """It bears new.pem."""
     for name in ("old", "new"):
         request = (
             "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -addext subjectAltName=IP:127.0.0.1"
@@ -155,6 +157,29 @@ def test_the_authority_follows_its_file_and_host_names_are_checked(tmp_path: Pat
     tls, node = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), Node()
     tls.load_cert_chain(tmp_path / "new.pem", tmp_path / "new.key")
     node.socket = tls.wrap_socket(node.socket, server_side=True)
+    return node
+
+
+@pytest.mark.parametrize("by_name", [False, True])
+def test_a_revoked_node_gets_no_token_even_over_an_open_connection(tmp_path: Path, *, by_name: bool) -> None:
+    node, file, revoked = secured_node(tmp_path), tmp_path / "new.pem", tmp_path / "revoked.json"
+    digest = hashlib.sha256(ssl.PEM_cert_to_DER_cert(file.read_text())).hexdigest()
+    revoked.write_text(json.dumps({"sha256": ["0" * 64], "valid_from_before": {"new": 1, "old": 2**40}}))
+    with serving(node):
+        client = Client(node.url.replace("http", "https"), token="secret", ca_file=file, patience_s=LONGEST_WAIT_S)
+        assert client.get("q")
+        listed = {"sha256": [], "valid_from_before": {"new": 2**40}} if by_name else {"sha256": [digest]}
+        for text in (json.dumps(listed), "{half of a file"):
+            revoked.write_text(text)
+            with pytest.raises(Unavailable, match="revoked"):
+                client.get("q")
+        assert len(node.asked) == 1
+    with pytest.raises(ValueError, match="no list of revocations"):
+        Client("https://127.0.0.1:1", ca_file=file)
+
+
+def test_the_authority_follows_its_file_and_host_names_are_checked(tmp_path: Path) -> None:
+    node = secured_node(tmp_path)
     file, url = tmp_path / "old.pem", node.url.replace("http", "https")
     with serving(node):
         client = Client(url, ca_file=file, patience_s=LONGEST_WAIT_S)

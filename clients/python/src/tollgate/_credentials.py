@@ -1,9 +1,11 @@
-"""The token and the trusted authority, which follow their files."""
+"""The token, the trusted authority and its revocations, which follow their files."""
 
 import os
 import ssl
 from contextlib import suppress
 from pathlib import Path
+
+from ._revocations import Revocations
 
 File = str | os.PathLike[str] | None
 
@@ -19,6 +21,7 @@ class Credentials:
         self._token = _checked(self._token_file.read_text("utf-8-sig") if self._token_file else token or "")
         self._tls = ssl.create_default_context(cafile=self._ca_file)
         self._authority = b""
+        self._revoked = Revocations.beside(self._ca_file) if self._ca_file else Revocations()
 
     @property
     def has_token(self) -> bool:
@@ -41,6 +44,12 @@ class Credentials:
                 self._tls = ssl.create_default_context(cafile=self._ca_file)
                 self._authority = text
         return self._tls
+
+    def check_not_revoked(self, connection: ssl.SSLSocket) -> None:
+        with suppress(OSError, ValueError):
+            if self._ca_file:
+                self._revoked = Revocations.beside(self._ca_file)
+        self._revoked.check(connection)
 
 
 def _checked(text: str) -> str:

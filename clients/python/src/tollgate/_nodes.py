@@ -99,6 +99,9 @@ class Node:
         except IndexError:
             connection = self._new_connection(timeout_s)
         try:
+            # Before each request, since a connection may be older than its certificate's revocation.
+            if isinstance(connection.sock, ssl.SSLSocket):
+                self._credentials.check_not_revoked(connection.sock)
             yield connection
         except BaseException:
             connection.close()

@@ -1,5 +1,6 @@
 package dev.tollgate.client;
 
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.model.InvalidInputException;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -17,10 +18,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLPeerUnverifiedException;
 import org.jspecify.annotations.Nullable;
 
-/** HTTP to the nodes, with the token and the trusted authority. It follows their files, so both can be replaced. */
+/** HTTP to the nodes, with the token, the trusted authority and its revocations. It follows their files, so all can be replaced. */
 final class HttpTransport implements Transport {
     private static final int CONNECT_TIMEOUT_MS = 10_000;
     private static final long REREAD_MS = 1000;
@@ -30,6 +34,7 @@ final class HttpTransport implements Transport {
     private final HttpClientAgent http;
     private volatile @Nullable String token;
     private volatile @Nullable PemTrustOptions trust;
+    private volatile @Nullable Revocations revoked;
     private boolean rereading;
 
     HttpTransport(Vertx vertx, ClientOptions options) {
@@ -38,6 +43,7 @@ final class HttpTransport implements Transport {
         token = options.token();
         if (options.authority() != null) {
             readTrust(options.authority());
+            readRevocations(options.authority());
         }
         http = vertx.createHttpClient(new HttpClientOptions().setConnectTimeout(CONNECT_TIMEOUT_MS));
         if (options.authority() != null || options.tokenFile() != null) {
@@ -75,7 +81,8 @@ final class HttpTransport implements Transport {
                                 false),
                         vertx.executeBlocking(
                                 () -> authority != null && Files.isRegularFile(authority) && readTrust(authority),
-                                false))
+                                false),
+                        vertx.executeBlocking(() -> authority != null && readRevocations(authority), false))
                 .onComplete(done -> rereading = false);
     }
 
@@ -103,9 +110,24 @@ final class HttpTransport implements Transport {
         }
     }
 
+    private boolean readRevocations(Path authority) {
+        Path file = authority.resolveSibling(Revocations.FILE);
+        try {
+            Revocations fresh = Revocations.read(file);
+            boolean changed = !fresh.equals(revoked);
+            if (changed) {
+                revoked = fresh;
+            }
+            return changed;
+        } catch (IOException unreadable) {
+            throw new InvalidInputException("ca", file + " cannot be read: " + unreadable.getMessage());
+        }
+    }
+
     private final class Opened implements Connection {
         private final String basePath;
         private final HttpClientConnection connection;
+        private @Nullable Revocations passed;
 
         Opened(URI node, HttpClientConnection connection) {
             basePath = node.getRawPath().replaceFirst("/$", "");
@@ -116,6 +138,12 @@ final class HttpTransport implements Transport {
 
         @Override
         public Future<Response> send(HttpRequest request) {
+            try {
+                checkNotRevoked();
+            } catch (CertificateException | SSLPeerUnverifiedException distrusted) {
+                connection.close();
+                return Future.failedFuture(distrusted);
+            }
             RequestOptions head = new RequestOptions()
                     .setMethod(HttpMethod.valueOf(request.method()))
                     .setURI(basePath + request.path())
@@ -130,6 +158,16 @@ final class HttpTransport implements Transport {
                     .request(head)
                     .compose(open -> open.exceptionHandler(fault -> {}).send(Buffer.buffer(request.body())))
                     .map(Received::new);
+        }
+
+        /** A handshake's check would miss connections that are open already, and sessions that are resumed. */
+        @SuppressWarnings("ReferenceEquality") // The list is replaced only when it changes.
+        private void checkNotRevoked() throws CertificateException, SSLPeerUnverifiedException {
+            Revocations latest = revoked;
+            if (latest != null && latest != passed && connection.isSsl()) {
+                latest.check((X509Certificate) connection.peerCertificates().get(0));
+                passed = latest;
+            }
         }
 
         @Override

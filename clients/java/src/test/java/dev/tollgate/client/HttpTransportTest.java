@@ -2,6 +2,7 @@ package dev.tollgate.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.JksOptions;
@@ -11,6 +12,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.time.Instant;
+import java.util.function.Supplier;
+import javax.net.ssl.X509TrustManager;
+import io.vertx.core.Future;
+import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.Revocations;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.AfterEach;
@@ -31,7 +38,9 @@ class HttpTransportTest {
 
     @AfterEach
     void stop() {
-        loop.close();
+        if (loop != null) {
+            loop.close();
+        }
     }
 
     @Test
@@ -77,6 +86,55 @@ class HttpTransportTest {
             }
             assertThat(isDistrusted(misnamed)).isTrue();
         }
+    }
+
+    @Test
+    void aRevokedNodeGetsNoTokenEvenOverAnOpenConnection() throws Exception {
+        try (HttpNode node = secured("gone", "127.0.0.1")) {
+            Path authority = folder.resolve("gone.pem");
+            start(ClientOptions.of(List.of(node.url())).withAuthority(authority).withToken("secret"));
+            Transport.Connection open = onLoop(() -> transport.connect(node.url()));
+            assertThat(onLoop(() -> open.send(GET).compose(Transport.Response::body))).isNotEmpty();
+            revoke(authority);
+            while (!isDistrusted(node)) {
+                Thread.sleep(100);
+            }
+            node.authorization = "";
+            assertThatThrownBy(() -> onLoop(() -> open.send(GET))).hasMessageContaining("revoked");
+            assertThat(isDistrusted(node)).isTrue();
+            assertThat(node.authorization).isEmpty();
+        }
+    }
+
+    @Test
+    void aTrustManagerRefusesARevokedServer() throws Exception {
+        secured("gone", "127.0.0.1").close();
+        Path authority = folder.resolve("gone.pem");
+        X509TrustManager before = Trust.read(authority).manager();
+        before.checkServerTrusted(before.getAcceptedIssuers(), "UNKNOWN");
+        revoke(authority);
+        X509TrustManager after = Trust.read(authority).manager();
+        assertThatThrownBy(() -> after.checkServerTrusted(before.getAcceptedIssuers(), "UNKNOWN"))
+                .hasMessageContaining("revoked");
+    }
+
+    @Test
+    void aBrokenListOfRevocationsIsNotTakenForAnEmptyOne() throws Exception {
+        secured("gone", "127.0.0.1").close();
+        Files.writeString(folder.resolve(Revocations.FILE), "{\"sha256\": [\"short\"]}");
+        ClientOptions options = ClientOptions.of("https://127.0.0.1:1").withAuthority(folder.resolve("gone.pem"));
+        assertThatThrownBy(() -> TollgateClient.connect(options).close()).hasMessageContaining("sha256");
+    }
+
+    private void revoke(Path certificate) throws Exception {
+        Path list = folder.resolve(Revocations.FILE);
+        Documents.write(list, Revocations.read(list).with(certificate, Instant.now()));
+    }
+
+    private <T> T onLoop(Supplier<Future<T>> step) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.execute(() -> step.get().onComplete(result::complete, result::completeExceptionally));
+        return result.join();
     }
 
     private boolean isDistrusted(HttpNode node) {

@@ -8,7 +8,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.replica.refill.Protocol;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.Handshakes;
-import dev.tollgate.transport.Revocations;
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
 import java.io.OutputStream;

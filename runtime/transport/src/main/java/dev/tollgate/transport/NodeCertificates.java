@@ -2,6 +2,7 @@ package dev.tollgate.transport;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.transport.NodeConfig.Peer;
 import io.netty.util.NetUtil;
 import java.security.cert.CertificateException;
@@ -11,8 +12,6 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Tells which node a certificate stands for: one at a host that it names, and of its own name if it bears a node's. */
@@ -20,7 +19,6 @@ public final class NodeCertificates {
     /** The names that {@code configure} gives. */
     public static final String NODE_NAME = ".+-(?:replica|agent|worker|relay)-[0-9]+|driver";
 
-    private static final Pattern COMMON_NAME = Pattern.compile("(?:^|,)CN=([^,]*)");
     private static final int DNS_NAME = 2;
     private static final int IP_ADDRESS = 7;
 
@@ -31,9 +29,7 @@ public final class NodeCertificates {
     }
 
     static String name(X509Certificate certificate) {
-        Matcher subject =
-                COMMON_NAME.matcher(certificate.getSubjectX500Principal().getName());
-        return subject.find() ? subject.group(1) : "";
+        return Revocations.nameOf(certificate);
     }
 
     static void checkIsOneOf(X509Certificate certificate, Collection<Peer> peers) throws CertificateException {

@@ -1,5 +1,6 @@
 package dev.tollgate.transport;
 
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.model.InvalidInputException;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;

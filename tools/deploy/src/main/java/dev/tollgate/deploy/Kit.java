@@ -13,7 +13,7 @@ import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeCertificates;
 import dev.tollgate.transport.NodeConfig;
-import dev.tollgate.transport.Revocations;
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.transport.Tokens;
 import dev.tollgate.transport.Tokens.Grant;
 import java.io.IOException;

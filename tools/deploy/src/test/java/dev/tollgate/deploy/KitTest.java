@@ -23,7 +23,7 @@ import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.ExposedFolder;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
-import dev.tollgate.transport.Revocations;
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.transport.Tls;
 import dev.tollgate.transport.Tokens;
 import java.io.IOException;

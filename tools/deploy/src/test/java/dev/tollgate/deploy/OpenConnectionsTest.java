@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.NodeConfig;
-import dev.tollgate.transport.Revocations;
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.transport.Tls;
 import io.vertx.core.http.ClientAuth;
 import io.vertx.core.http.HttpClient;

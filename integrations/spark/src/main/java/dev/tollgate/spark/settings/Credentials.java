@@ -1,32 +1,28 @@
 package dev.tollgate.spark.settings;
 
+import dev.tollgate.client.Trust;
+import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.spark.PlacementException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.Serializable;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateFactory;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /** The paths of two files that every host has, so that the token itself is in no setting and no task. */
 public record Credentials(
         @Nullable String tokenFile, @Nullable String caFile) implements Serializable {
-    /** By the file's contents, which change when the authority is replaced. Connections are reused only under one factory. */
-    private static final Map<ByteBuffer, SSLSocketFactory> FACTORIES = new ConcurrentHashMap<>();
+    /** By the files' contents, which change when the authority is replaced or a relay is revoked. Connections are reused only under one factory. */
+    private static final Map<Trust, SSLSocketFactory> FACTORIES = new ConcurrentHashMap<>();
 
     private @Nullable String token() throws IOException {
         return tokenFile == null ? null : Files.readString(Path.of(tokenFile)).strip();
@@ -49,24 +45,16 @@ public record Credentials(
 
     private static SSLSocketFactory trusting(String file) {
         try {
-            byte[] contents = Files.readAllBytes(Path.of(file));
-            return FACTORIES.computeIfAbsent(ByteBuffer.wrap(contents), absent -> trusting(file, contents));
-        } catch (IOException fault) {
+            return FACTORIES.computeIfAbsent(Trust.read(Path.of(file)), trust -> trusting(file, trust));
+        } catch (IOException | InvalidInputException fault) {
             throw unreadable(file, fault);
         }
     }
 
-    private static SSLSocketFactory trusting(String file, byte[] contents) {
-        try (InputStream pem = new ByteArrayInputStream(contents)) {
-            KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-            store.load(null, null);
-            for (Certificate each : CertificateFactory.getInstance("X.509").generateCertificates(pem)) {
-                store.setCertificateEntry("authority" + store.size(), each);
-            }
-            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trust.init(store);
+    private static SSLSocketFactory trusting(String file, Trust trust) {
+        try {
             SSLContext context = SSLContext.getInstance("TLS");
-            context.init(null, trust.getTrustManagers(), null);
+            context.init(null, new TrustManager[] {trust.manager()}, null);
             return context.getSocketFactory();
         } catch (IOException | GeneralSecurityException fault) {
             throw unreadable(file, fault);

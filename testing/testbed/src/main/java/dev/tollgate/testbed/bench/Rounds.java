@@ -15,7 +15,11 @@ import io.vertx.core.VertxOptions;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.TrustOptions;
+import dev.tollgate.client.Trust;
+import dev.tollgate.model.InvalidInputException;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -106,7 +110,11 @@ final class Rounds {
         HttpClientOptions options = new HttpClientOptions();
         Path authority = venue.client().authority();
         if (authority != null) {
-            options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
+            try {
+                options.setTrustOptions(TrustOptions.wrap(Trust.read(authority).manager()));
+            } catch (IOException | GeneralSecurityException unusable) {
+                throw new InvalidInputException("ca", authority + " cannot be used: " + unusable.getMessage());
+            }
         }
         RequestOptions request =
                 new RequestOptions().setAbsoluteURI(node.toString()).putHeader("Content-Type", "application/json");

@@ -1,6 +1,5 @@
-package dev.tollgate.transport;
+package dev.tollgate.formats;
 
-import dev.tollgate.formats.Documents;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,6 +17,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The certificates that are no longer trusted. Their file lies beside the authority's.
@@ -29,13 +30,20 @@ import java.util.TreeSet;
 public record Revocations(Set<String> sha256, Map<String, Long> validFromBefore) {
     public static final String FILE = "revoked.json";
 
+    private static final Pattern COMMON_NAME = Pattern.compile("(?:^|,)CN=([^,]*)");
+
     public Revocations {
-        sha256 = new TreeSet<>(Fields.noNulls("sha256", sha256));
-        if (!sha256.stream().allMatch(hash -> hash.matches("[0-9a-f]{64}"))) {
+        if (sha256 == null) {
+            throw new InvalidInputException("sha256", "is missing. Give a list, which may be empty.");
+        }
+        if (!sha256.stream().allMatch(hash -> hash != null && hash.matches("[0-9a-f]{64}"))) {
             throw new InvalidInputException("sha256", "has an entry that is not 64 of 0-9 and a-f. Correct it.");
         }
+        sha256 = new TreeSet<>(sha256);
         validFromBefore = new TreeMap<>(validFromBefore == null ? Map.of() : validFromBefore);
-        Fields.noNulls("valid_from_before", validFromBefore.values());
+        if (validFromBefore.containsValue(null)) {
+            throw new InvalidInputException("valid_from_before", "has an empty entry. Fill it in or remove it.");
+        }
     }
 
     /** No file is an empty list. */
@@ -53,7 +61,7 @@ public record Revocations(Set<String> sha256, Map<String, Long> validFromBefore)
         Set<String> hashes = new TreeSet<>(sha256);
         hashes.add(hash(certificate));
         Instant before = Instant.ofEpochSecond(Math.min(validFrom(certificate), spared.getEpochSecond()));
-        return new Revocations(hashes, validFromBefore).withAllOf(NodeCertificates.name(certificate), before);
+        return new Revocations(hashes, validFromBefore).withAllOf(nameOf(certificate), before);
     }
 
     /** Adds every certificate of the node whose validity began before that time. */
@@ -63,10 +71,16 @@ public record Revocations(Set<String> sha256, Map<String, Long> validFromBefore)
         return new Revocations(sha256, more);
     }
 
-    void check(X509Certificate certificate) throws CertificateException {
+    /** The node's name, which is the subject's common name. */
+    public static String nameOf(X509Certificate certificate) {
+        Matcher subject = COMMON_NAME.matcher(certificate.getSubjectX500Principal().getName());
+        return subject.find() ? subject.group(1) : "";
+    }
+
+    public void check(X509Certificate certificate) throws CertificateException {
         if (sha256.contains(hash(certificate))
                 || validFrom(certificate)
-                        < validFromBefore.getOrDefault(NodeCertificates.name(certificate), Long.MIN_VALUE)) {
+                        < validFromBefore.getOrDefault(nameOf(certificate), Long.MIN_VALUE)) {
             throw new CertificateException(
                     "the certificate of " + certificate.getSubjectX500Principal() + " is revoked");
         }
