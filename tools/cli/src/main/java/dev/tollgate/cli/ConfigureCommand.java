@@ -7,11 +7,13 @@ import dev.tollgate.deploy.Kit;
 import dev.tollgate.deploy.Seat;
 import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
@@ -112,5 +114,8 @@ final class ConfigureCommand implements Callable<Integer> {
             throw new UncheckedIOException(new IOException("The steps could not be written. Run it again."));
         }
         System.err.println(out + " is up to date. " + changes.changedHosts().size() + " hosts have new files.");
+        if (Files.exists(out.resolve(Revocations.FILE))) {
+            System.err.println("Each client needs " + out.resolve(Revocations.FILE) + " beside its authority.pem.");
+        }
     }
 }
