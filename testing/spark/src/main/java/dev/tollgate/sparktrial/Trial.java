@@ -3,7 +3,6 @@ package dev.tollgate.sparktrial;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 
 /** The tables, plain Spark for reference, a Tollgate cluster and a Spark cluster. */
 final class Trial {
@@ -15,20 +14,21 @@ final class Trial {
     final SparkCluster spark;
 
     Trial(Processes processes, Checks checks, double gbps, int rttMs) throws IOException {
-        this(processes, checks, gbps, rttMs, Estate.USD_PER_GB);
-    }
-
-    /** {@code usdPerGb} has a link for each two sites that it names. */
-    Trial(Processes processes, Checks checks, double gbps, int rttMs, Map<String, Double> usdPerGb) throws IOException {
-        this(processes, checks, gbps, rttMs, usdPerGb, true);
+        this(processes, checks, gbps, rttMs, Estate.USD_PER_GB, Map.of());
     }
 
     static Trial withoutSpare(Processes processes, Checks checks, double gbps, int rttMs) throws IOException {
-        return new Trial(processes, checks, gbps, rttMs, Estate.USD_PER_GB, false);
+        return new Trial(processes, checks, gbps, rttMs, Estate.USD_PER_GB, Estate.NO_SPARE);
     }
 
-    private Trial(
-            Processes processes, Checks checks, double gbps, int rttMs, Map<String, Double> usdPerGb, boolean hasSpare)
+    /** {@code usdPerGb} has a link for each two sites that it names. */
+    Trial(
+            Processes processes,
+            Checks checks,
+            double gbps,
+            int rttMs,
+            Map<String, Double> usdPerGb,
+            Map<String, ?> relayOptions)
             throws IOException {
         this.processes = processes;
         this.checks = checks;
@@ -36,10 +36,9 @@ final class Trial {
                 "Writing the tables, and starting Tollgate and Spark at " + Lake.SITES + ", in " + processes.folder);
         lake = new Lake(processes.folder.resolve("lake"));
         reference = Analyst.reference(processes);
-        CompletableFuture<Void> written = CompletableFuture.runAsync(() -> lake.generate(reference));
-        spark = new SparkCluster(processes);
-        written.join();
-        estate = new Estate(processes, lake, gbps, rttMs, usdPerGb, hasSpare);
+        lake.generate(reference);
+        spark = new SparkCluster(processes, Lake.readOnly(lake.copied()));
+        estate = new Estate(processes, lake.folders(), gbps, rttMs, usdPerGb, relayOptions);
     }
 
     /** A driver with the extension, which starts on less processor time and runs more slowly. */

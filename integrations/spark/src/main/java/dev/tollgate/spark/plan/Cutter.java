@@ -9,7 +9,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.spark.sql.catalyst.expressions.NamedExpression;
 import org.apache.spark.sql.catalyst.plans.physical.RoundRobinPartitioning;
@@ -66,13 +65,15 @@ public final class Cutter {
 
     /** The result has plain Spark's partitions, for a cache or an RDD, which later code may sample. */
     public List<Fragment> cutKeepingPartitions(SparkPlan whole) {
-        return cut(whole, follows(whole, FileSourceScanExec.class::isInstance) ? Need.PARTITIONS : Need.ROWS);
+        return cut(whole, followsAScan(whole) ? Need.PARTITIONS : Need.ROWS);
     }
 
     private List<Fragment> cut(SparkPlan whole, Need need) {
         Plans.nodes(whole).forEach(Steps::check);
         SparkPlan plan = withLimitsPushedDown(whole);
-        add(kindOf(plan, need), plan, need);
+        boolean writesAbroad =
+                plan instanceof WriteExec write && !write.writer.site().equals(folders.home());
+        add(writesAbroad ? Kind.WHOLE : kindOf(plan, need), plan, need);
         return made;
     }
 
@@ -86,9 +87,11 @@ public final class Cutter {
         List<Shard> shards =
                 fragment.scans.stream().flatMap(scan -> scan.shards().stream()).toList();
         if (kind == Kind.SPLIT && !shards.isEmpty()) {
-            for (Shard shard : shards) {
-                fragment.parts.add(new Fragment.Part(List.of(shard), constants, constants.and(of(plan, shard))));
-            }
+            shards.stream()
+                    .filter(Shard::hasRows)
+                    .map(Shard::withDeletes)
+                    .forEach(
+                            own -> fragment.parts.add(new Fragment.Part(own, constants, constants.and(of(plan, own)))));
             fragment.interleaving = need == Need.ROWS ? null : new Interleaving(fragment.scans.get(0), folders);
         } else {
             fragment.parts.add(new Fragment.Part(shards, constants, constants.and(of(plan))));
@@ -111,15 +114,33 @@ public final class Cutter {
                 && !Steps.holdsObjects(step)
                 && (!isRepeatable(shuffle) || kindOf(shuffle.child(), below) != Kind.FINAL)) {
             fragment.feed(shuffle.child(), shared(shuffle, below));
+        } else if (step instanceof WriteExec write && fragment.kind == Kind.WHOLE && !runsBesideTable(write)) {
+            fragment.feed(write.child, add(kindOf(write.child, below), write.child, below));
         } else if (step instanceof FileSourceScanExec) {
             Scan scan = scan(step);
-            scan.keepsPartitions |= Buckets.areReadBy(step) || (need != Need.ROWS && fragment.kind != Kind.SPLIT);
+            scan.keepsPartitions |= need != Need.ROWS && fragment.kind != Kind.SPLIT;
             if (!fragment.scans.contains(scan)) {
                 fragment.scans.add(scan);
             }
         } else {
             Plans.children(step).forEach(child -> visit(fragment, child, below));
         }
+    }
+
+    /** Whether most of a write's input is at its table's site, and all its query can run there. If not, the rows come by way of the driver's. */
+    private boolean runsBesideTable(WriteExec write) {
+        String site = write.writer.site();
+        List<SparkPlan> steps = new ArrayList<>();
+        List<Residency> inputs = new ArrayList<>(List.of(constants));
+        gather(write.child, steps, inputs);
+        long lead = steps.stream()
+                .filter(FileSourceScanExec.class::isInstance)
+                .flatMap(step -> scan(step).shards().stream())
+                .mapToLong(shard -> shard.folder().sites().contains(site) ? shard.bytes() : -shard.bytes())
+                .sum();
+        return lead > 0
+                && canMove(write.child)
+                && Residency.all(inputs.stream()).allows(site);
     }
 
     /** The fragment that makes the exchange's input. */
@@ -157,20 +178,20 @@ public final class Cutter {
         return Steps.need(step).and(keepsOrder ? Need.PARTITIONS : Need.ROWS);
     }
 
-    /** Whether the places of its rows depend on how such a scan is divided. A limit's rows are sorted, or left open by SQL. */
-    static boolean follows(SparkPlan step, Predicate<SparkPlan> scan) {
+    /** Whether the places of its rows depend on how a scan is divided. A limit's rows are sorted, or left open by SQL. */
+    private static boolean followsAScan(SparkPlan step) {
         if (step instanceof TakeOrderedAndProjectExec || step instanceof CollectLimitExec) {
             return false;
         }
-        return scan.test(step)
+        return step instanceof FileSourceScanExec
                 || (needBelow(step, Need.PARTITIONS) != Need.ROWS
-                        && Plans.children(step).stream().anyMatch(child -> follows(child, scan)));
+                        && Plans.children(step).stream().anyMatch(Cutter::followsAScan));
     }
 
     /** Whether it gives the same rows however its one scan is divided. */
     private boolean splits(SparkPlan step) {
         if (step instanceof FileSourceScanExec) {
-            return !Buckets.areReadBy(step);
+            return true;
         }
         SparkPlan streamed = streamedChild(step);
         return (Steps.runsOnEachShard(step) || isPartial(step))
@@ -183,14 +204,13 @@ public final class Cutter {
     /** For a step that splits: whether its pieces can be {@linkplain Interleaving put back} into plain Spark's partitions. */
     private static boolean goesRowByRow(SparkPlan step) {
         SparkPlan streamed = streamedChild(step);
-        return streamed == null ? !Buckets.areSkippedBy(step) : Steps.goesRowByRow(step) && goesRowByRow(streamed);
+        return streamed == null || (Steps.goesRowByRow(step) && goesRowByRow(streamed));
     }
 
     /** Whether it, or a step whose rows it streams, needs all of some table in one place. */
     private static boolean needsOneSite(SparkPlan step) {
         SparkPlan streamed = step instanceof Exchange ? null : streamedChild(step);
         return Steps.joinsLargeTables(step)
-                || Buckets.areReadBy(step)
                 || Steps.need(step) != Need.ROWS
                 || (streamed != null && needsOneSite(streamed));
     }
@@ -284,14 +304,14 @@ public final class Cutter {
         return residency;
     }
 
-    /** For the rows that a split fragment's step makes of one shard. */
-    private Residency of(SparkPlan step, Shard shard) {
+    /** For the rows that a split fragment's step makes of one shard and its delete files. */
+    private Residency of(SparkPlan step, List<Shard> read) {
         if (step instanceof FileSourceScanExec) {
-            return Residency.of(shard.folder());
+            return Residency.all(read.stream().map(shard -> Residency.of(shard.folder())));
         }
         return step instanceof BroadcastExchangeExec
                 ? of(step)
-                : after(step, Plans.children(step).stream().map(child -> of(child, shard)));
+                : after(step, Plans.children(step).stream().map(child -> of(child, read)));
     }
 
     private static Residency after(SparkPlan step, Stream<Residency> inputs) {
