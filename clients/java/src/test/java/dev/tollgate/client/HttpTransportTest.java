@@ -4,22 +4,22 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.Revocations;
+import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.net.JksOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.time.Instant;
-import java.util.function.Supplier;
-import javax.net.ssl.X509TrustManager;
-import io.vertx.core.Future;
-import dev.tollgate.formats.Documents;
-import dev.tollgate.formats.Revocations;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import javax.net.ssl.X509TrustManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -94,7 +94,8 @@ class HttpTransportTest {
             Path authority = folder.resolve("gone.pem");
             start(ClientOptions.of(List.of(node.url())).withAuthority(authority).withToken("secret"));
             Transport.Connection open = onLoop(() -> transport.connect(node.url()));
-            assertThat(onLoop(() -> open.send(GET).compose(Transport.Response::body))).isNotEmpty();
+            assertThat(onLoop(() -> open.send(GET).compose(Transport.Response::body)))
+                    .isNotEmpty();
             revoke(authority);
             while (!isDistrusted(node)) {
                 Thread.sleep(100);

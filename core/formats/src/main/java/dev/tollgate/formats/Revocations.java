@@ -73,14 +73,14 @@ public record Revocations(Set<String> sha256, Map<String, Long> validFromBefore)
 
     /** The node's name, which is the subject's common name. */
     public static String nameOf(X509Certificate certificate) {
-        Matcher subject = COMMON_NAME.matcher(certificate.getSubjectX500Principal().getName());
+        Matcher subject =
+                COMMON_NAME.matcher(certificate.getSubjectX500Principal().getName());
         return subject.find() ? subject.group(1) : "";
     }
 
     public void check(X509Certificate certificate) throws CertificateException {
         if (sha256.contains(hash(certificate))
-                || validFrom(certificate)
-                        < validFromBefore.getOrDefault(nameOf(certificate), Long.MIN_VALUE)) {
+                || validFrom(certificate) < validFromBefore.getOrDefault(nameOf(certificate), Long.MIN_VALUE)) {
             throw new CertificateException(
                     "the certificate of " + certificate.getSubjectX500Principal() + " is revoked");
         }

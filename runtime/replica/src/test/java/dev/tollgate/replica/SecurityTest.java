@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.model.Decision;
 import dev.tollgate.replica.refill.Protocol;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.Handshakes;
-import dev.tollgate.formats.Revocations;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -10,6 +10,7 @@ import dev.tollgate.deploy.layout.Founding;
 import dev.tollgate.deploy.layout.Resilience;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.ClusterConfig;
@@ -23,7 +24,6 @@ import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.ExposedFolder;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
-import dev.tollgate.formats.Revocations;
 import dev.tollgate.transport.Tls;
 import dev.tollgate.transport.Tokens;
 import java.io.IOException;
@@ -536,7 +536,8 @@ class KitTest {
         Kit.Order order = new Kit.Order(topology, hosts, Founding.DEFAULT, null, null, null, null);
         List<Seat> replicas = Kit.write(out, order).founders();
 
-        Kit.Changes added = Kit.write(out, order, null, Kit.RunningCluster.UNREACHABLE, new ArchiveChoice("s3://old", "keys"), changes -> {});
+        Kit.Changes added = Kit.write(
+                out, order, null, Kit.RunningCluster.UNREACHABLE, new ArchiveChoice("s3://old", "keys"), changes -> {});
 
         assertThat(added.toStop()).isEqualTo(replicas);
         assertThat(Kit.write(out, order).changedHosts()).isEmpty();

@@ -3,9 +3,9 @@ package dev.tollgate.deploy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.transport.EventLoops;
 import dev.tollgate.transport.NodeConfig;
-import dev.tollgate.formats.Revocations;
 import dev.tollgate.transport.Tls;
 import io.vertx.core.http.ClientAuth;
 import io.vertx.core.http.HttpClient;
