@@ -12,4 +12,4 @@ A `SecurityManager` would cover only Java, and cannot be installed from JDK 18 o
 **Fix.** The extension can still see whether the host would refuse. [No driver or executor starts where it could write such a folder](spark-refusals.md#copies).
 `GuardedFileSystems` and its hook in each task had 199 lines. The plugin and its checks have 208, so this cure is no shorter.
 
-**Tests.** `Copies`, in `testing/spark/run safety`, fails without the check. `ReadOnlyCopiesTest` and `MountsTest` have its cases.
+**Tests.** `Copies`, in `testing/spark/run sessions`, fails without the check. In `safety`, it tries five ways to write, on the driver and in a task. `ReadOnlyCopiesTest` and `MountsTest` have its cases.

@@ -18,4 +18,4 @@ A wrapper around a final class would fail each cast to it, and stay in Hadoop's 
 
 **Fix.** [No driver or executor starts where it could write such a folder](spark-refusals.md#copies), so a file system's class no longer matters. The guard is gone: 199 lines, for 208 new ones.
 
-**Tests.** `Copies`, in `testing/spark/run safety`, fails without the check. `ReadOnlyCopiesTest` and `MountsTest` have its cases.
+**Tests.** `Copies`, in `testing/spark/run sessions`, fails without the check. In `safety`, it tries five ways to write, on the driver and in a task. `ReadOnlyCopiesTest` and `MountsTest` have its cases.

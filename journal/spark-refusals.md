@@ -48,6 +48,9 @@ Folders with one copy are not checked, even at another site: a write there leave
 | Check before each task, with no plugin | An overwrite has deleted its old rows before its first task. |
 | Compare the copies at each read | Only listed files are compared, and the next sync erases a stray write. |
 
+**What real processes showed.** A plugin's `hostname()` throws in an executor, so none started. And Spark lists an executor before its plugin has run, and replaces each that fails, so a refused one is listed much of the time.
+An overwrite could have counted on it, and deleted its old rows. So an executor at the driver's site counts only once it has reported that it passed.
+
 **What is not checked.** A second, writable way to the same files, and a store's permission on a subfolder. The stores were tried only with a stand-in.
 
 **Tests as root.** The trials start each Spark process in user and mount namespaces of its own, with a read-only bind mount. That needs no root, and binds root too.

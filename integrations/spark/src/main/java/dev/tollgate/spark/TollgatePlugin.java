@@ -1,17 +1,23 @@
 package dev.tollgate.spark;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.spark.executors.CheckedExecutors;
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.ReadOnlyCopies;
 import dev.tollgate.spark.settings.Settings;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.lang3.function.Failable;
 import org.apache.spark.SparkContext;
+import org.apache.spark.SparkEnv;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.api.plugin.SparkPlugin;
 import org.apache.spark.deploy.SparkHadoopUtil;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The class to name in {@code spark.plugins}. It keeps a driver or an executor from starting where it could write one of a folder's
@@ -36,12 +42,23 @@ public final class TollgatePlugin implements SparkPlugin {
     @Override
     public DriverPlugin driverPlugin() {
         return new DriverPlugin() {
+            private volatile @Nullable CheckedExecutors executors;
+
             @Override
             public Map<String, String> init(SparkContext context, PluginContext plugin) {
                 Folders folders = Settings.of(plugin.conf()).folders();
                 new ReadOnlyCopies(folders, context.hadoopConfiguration()).check(folder -> true);
                 seen = folders.all();
+                if (!context.isLocal()) {
+                    executors = CheckedExecutors.addTo(context);
+                }
                 return Map.of();
+            }
+
+            @Override
+            public Object receive(Object executorId) {
+                requireNonNull(executors).add((String) executorId);
+                return true;
             }
 
             @Override
@@ -56,13 +73,19 @@ public final class TollgatePlugin implements SparkPlugin {
         return new ExecutorPlugin() {
             @Override
             public void init(PluginContext plugin, Map<String, String> fromDriver) {
+                if (plugin.executorID().equals("driver")) {
+                    return; // A local master's executor is the driver.
+                }
+                // The context's own hostname() fails in an executor, which has no address.
+                String host = SparkEnv.get().blockManager().blockManagerId().host();
                 Settings settings = Settings.of(plugin.conf());
                 List<String> here = settings.sites().values().stream()
-                        .filter(site -> site.has(plugin.hostname()))
+                        .filter(site -> site.has(host))
                         .map(Settings.Site::name)
                         .toList();
                 new ReadOnlyCopies(settings.folders(), SparkHadoopUtil.get().newConfiguration(plugin.conf()))
                         .check(folder -> folder.sites().stream().anyMatch(here::contains));
+                Failable.get(() -> plugin.ask(plugin.executorID()));
             }
         };
     }

@@ -17,15 +17,18 @@ import org.apache.hadoop.fs.RawLocalFileSystem;
 record Copies(Trial trial) {
     private static final String UNCHANGED = "unchanged";
 
-    void run(Analyst analyst) throws Exception {
-        Path copied = trial.lake.copied();
-        Path file = Files.writeString(copied.resolve("_kept"), "row");
+    void ownCodeChangesNothing(Analyst analyst) throws IOException {
+        Path file = Files.writeString(trial.lake.copied().resolve("_kept"), "row");
         List<String> outcomes = analyst.rows(Cells.CHANGE_BY_OWN_CODE.of(file.toString()));
         System.out.println("== the driver's and a task's own code change one copy\n   " + outcomes);
         trial.checks.that(
                 outcomes.size() == 10 && outcomes.stream().allMatch(UNCHANGED::equals), "one was let through");
         Files.deleteIfExists(file);
+    }
 
+    /** While no other application holds the workers' cores. */
+    void writersDoNotStart() throws Exception {
+        Path copied = trial.lake.copied();
         refused("writable-driver", List.of(), Map.of(), "Mount " + copied + "/ read-only");
         refused("no-plugin", Lake.readOnly(copied), Map.of("spark.plugins", ""), "to spark.plugins");
 

@@ -18,7 +18,7 @@ record Safety(Trial trial) {
         Analyst analyst = trial.placed(settings);
         new SameResults(trial, analyst).run();
         new UnplannedReads(trial, analyst).run();
-        new Copies(trial).run(analyst);
+        new Copies(trial).ownCodeChangesNothing(analyst);
         new Refusals(trial, analyst).run();
 
         try (AutoCloseable frozen = trial.estate.freezeRelay("iad")) {

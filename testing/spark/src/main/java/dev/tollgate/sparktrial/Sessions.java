@@ -23,6 +23,7 @@ record Sessions(Trial trial) {
 
     void run() throws Exception {
         misspeltSetting();
+        new Copies(trial).writersDoNotStart();
         uncheckedConnectUser();
         ConnectClient connect = ConnectClient.onFreePort();
         Map<String, String> settings = new HashMap<>(LIMITS);

@@ -157,9 +157,12 @@ public final class Executors {
         return Collections.unmodifiableMap(bySite);
     }
 
+    /** Writes run at the driver's site, so an executor there counts only once it has been checked. */
     private List<ExecutorSummary> usable() {
         return Scala.list(context.statusStore().executorList(true)).stream()
                 .filter(executor -> executor.totalCores() > 0 && !executor.isExcluded())
+                .filter(executor -> !(CheckedExecutors.awaitsCheck(context, executor.id())
+                        && settings.site(settings.home()).has(host(executor))))
                 .filter(executor -> !(context.schedulerBackend() instanceof ExecutorAllocationClient cluster)
                         || cluster.isExecutorActive(executor.id()))
                 .toList();
