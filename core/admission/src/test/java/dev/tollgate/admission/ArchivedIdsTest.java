@@ -31,7 +31,8 @@ class ArchivedIdsTest {
         cell.leader.request(new Request.Cancel("job", "a"), answers::add, cell.now());
         cell.runUntil(4);
 
-        assertThat(answers).containsExactly(new Answer.Recorded(cell.history.find("job").record()));
+        assertThat(answers)
+                .containsExactly(new Answer.Recorded(cell.history.find("job").record()));
     }
 
     @Test

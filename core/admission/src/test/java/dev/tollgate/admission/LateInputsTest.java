@@ -130,7 +130,8 @@ class LateInputsTest implements Outbox {
         hearOfUse(10_000);
         passWithLiveSites(100);
         for (int place = 0; place < 40; place++) {
-            send(new Request.Submit(Query.of("q" + place + "@s1", 10, List.of(Input.of(List.of("s0"), 1, 0.001))), 10_000));
+            send(new Request.Submit(
+                    Query.of("q" + place + "@s1", 10, List.of(Input.of(List.of("s0"), 1, 0.001))), 10_000));
         }
         now += TimeoutPolicy.LONGEST_NEWS_WAIT + 1000;
         figuresAreNewerThan = new Message.Sent(1, 0);
@@ -254,8 +255,10 @@ class LateInputsTest implements Outbox {
         long[] lent = {0, 5000};
         Message.Grant grant =
                 new Message.Grant(new TermRequest(1, now, 0, next.version(), 0, List.of(), null), 0, 0, null);
-        Message.Offer offer = new Message.Offer(lent, new long[2], new long[2], null, lent, grant, null, null, null, null);
-        Message.Demand demand = new Message.Demand(new long[1], new long[1], new boolean[1], null, null, null, null, null);
+        Message.Offer offer =
+                new Message.Offer(lent, new long[2], new long[2], null, lent, grant, null, null, null, null);
+        Message.Demand demand =
+                new Message.Demand(new long[1], new long[1], new boolean[1], null, null, null, null, null);
         leader.receive(
                 new Message.Gossip(0, 1, ++now, next.version(), next, List.of(), offer, demand, new double[0], STATUS),
                 now);
@@ -413,8 +416,17 @@ class LateInputsTest implements Outbox {
     private void hear(int cell, long lent, long returned, ClusterConfig config, List<Integer> fenced, long used) {
         TermRequest asked = new TermRequest(1, now, 0, 1, 0, List.of(), null);
         Message.Grant grant = new Message.Grant(asked, 0, 0, null);
-        Message.Offer offer =
-                new Message.Offer(new long[] {lent}, new long[] {used}, new long[] {lent}, null, null, grant, null, null, figuresAreNewerThan, null);
+        Message.Offer offer = new Message.Offer(
+                new long[] {lent},
+                new long[] {used},
+                new long[] {lent},
+                null,
+                null,
+                grant,
+                null,
+                null,
+                figuresAreNewerThan,
+                null);
         Message.Demand demand =
                 new Message.Demand(new long[] {returned}, new long[1], new boolean[1], null, null, null, null, null);
         long version = config == null ? 1 : config.version();

@@ -65,7 +65,8 @@ final class EarlyPins {
         if (!Pins.mayBeNeededFor(lengthMs) || query.replaces() != null) {
             return;
         }
-        // Only a resource that has moved can need a former lender's pin too, and no new query is planned on its old index.
+        // Only a resource that has moved can need a former lender's pin too, and no new query is planned on its old
+        // index.
         List<BorrowedLoan> used = loans.behind(booking.claims);
         long endsAt = time.now() + (LEAD_MS + lengthMs) * Timeline.MILLISECOND;
         if (used.stream().allMatch(loan -> loan.termEndsAt() >= endsAt)

@@ -79,7 +79,8 @@ final class ReplacementPins {
         }
         long lengthMs = (long) (booking.attempt.query.leaseS() * 1000);
         long deadlineMs = states.ledger().clockMs() + lengthMs;
-        return new HeldLease(booking.admission.id(), claims, lengthMs, deadlineMs, 0, false, null, null, null, null, null);
+        return new HeldLease(
+                booking.admission.id(), claims, lengthMs, deadlineMs, 0, false, null, null, null, null, null);
     }
 
     void review() {

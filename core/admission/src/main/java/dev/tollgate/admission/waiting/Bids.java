@@ -62,7 +62,8 @@ final class Bids {
         for (int resource : needs.resources()) {
             ResourceState state = states.get(resource);
             forecasts.ask(attempt, state);
-            Forecast forecast = forecasts.untilFree(state, needs.amountOf(resource))
+            Forecast forecast = forecasts
+                    .untilFree(state, needs.amountOf(resource))
                     .costingAtMost(costs.getOrDefault(resource, Double.POSITIVE_INFINITY));
             costs.put(resource, forecast.cost());
             start = Math.max(start, forecast.at());

@@ -171,7 +171,8 @@ final class Holds {
                 .findAny()
                 .orElse(null);
         return bids.stream()
-                .filter(bid -> (kept == null || Rank.of(bid).displaces(Rank.of(kept))) && isWorthIt(bid, forecasts.untilFree(state, bid.amount())))
+                .filter(bid -> (kept == null || Rank.of(bid).displaces(Rank.of(kept)))
+                        && isWorthIt(bid, forecasts.untilFree(state, bid.amount())))
                 .min(Comparator.comparing(Rank::of))
                 .orElse(kept);
     }
