@@ -21,6 +21,7 @@ final class Accounts {
 
     private final int cell;
     private final EventWriter events;
+    private final OldLog oldLog;
     private final Loans loans;
     private Fences fences;
     private long dateMs;
@@ -31,7 +32,8 @@ final class Accounts {
     private long[] reserved;
     private long[] capacityInForce;
 
-    Accounts(Snapshot snapshot, EventWriter events) {
+    Accounts(Snapshot snapshot, EventWriter events, OldLog oldLog) {
+        this.oldLog = oldLog;
         this.events = events;
         cell = snapshot.cell();
         estate = new Estate(snapshot.charter());
@@ -90,6 +92,10 @@ final class Accounts {
                 && (provenDate == null || provenDate.bounds().hasLatest())) {
             fences = fences.datedAt(latestDateMs());
         }
+    }
+
+    OldLog oldLog() {
+        return oldLog;
     }
 
     Loans loans() {

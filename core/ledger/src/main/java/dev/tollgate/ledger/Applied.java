@@ -1,7 +1,6 @@
 package dev.tollgate.ledger;
 
 import java.util.List;
-import java.util.Map;
 
 /**
  * The result of one batch. Nothing in it changes later, so it may be handed to another thread.
@@ -11,7 +10,6 @@ import java.util.Map;
  * @param released the admissions that ended in this batch, by expiry too
  * @param replaced the leases that ended in this batch and still keep their room; for an opening, all that do
  * @param vacated the IDs of the replaced leases that have given their room up
- * @param leastLeftOfShares by quota, the least that a lease left free as it came on to the standing share in this batch
  */
 public record Applied(
         long epoch,
@@ -21,6 +19,5 @@ public record Applied(
         List<Decided> released,
         List<Snapshot.ReplacedLease> replaced,
         List<String> vacated,
-        Map<Integer, Long> leastLeftOfShares,
         LedgerView books,
         PriceNotes notes) {}

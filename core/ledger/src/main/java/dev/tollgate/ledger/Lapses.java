@@ -90,8 +90,9 @@ final class Lapses {
     private Outcome endTerm(int owner, long passedMs, Set<Integer> cosigned) {
         Predicate<Snapshot.HeldLease> over =
                 lease -> lease.pinnedMs() <= passedMs && restsOnTerm(lease, owner, cosigned);
-        leases.all().stream().filter(held -> over.test(held.stored())).forEach(expire);
-        replaced.dropIf(over);
+        Predicate<Snapshot.HeldLease> ends = lease -> accounts.oldLog().endsWithTerm(lease, over);
+        leases.all().stream().filter(held -> ends.test(held.stored())).forEach(expire);
+        replaced.dropIf(ends);
         return Accounts.DONE;
     }
 

@@ -164,9 +164,13 @@ final class LeaseManager {
         return requireNonNullElse(history.peek(id), UNKNOWN);
     }
 
-    boolean hasExpired(String id) {
-        Decided decided = history.find(id);
-        return decided != null && decided.ending() == Lease.State.EXPIRED;
+    /** It is kept as if it had been replaced, by a query whose name is no ID. */
+    void endKeepingRoom(Snapshot.HeldLease lease) {
+        Leases.Held held = leases.find(lease.id());
+        if (held != null) {
+            release(held, Lease.State.EXPIRED, null);
+        }
+        replaced.add(new Snapshot.ReplacedLease(lease, "after " + lease.id(), 0, null, null), Claims.NONE);
     }
 
     private Outcome renew(String id) {

@@ -12,23 +12,11 @@ import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimit;
 import java.util.Arrays;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Applies the records that decide an ID, and keeps the bills. An ID's first decision wins. */
 final class QueryManager {
-    static final Outcome NOTHING_TO_REPLACE =
-            new Outcome.Refused("the query that it replaces is not held by its tenant, or has another holder");
-
-    private static final Outcome OTHER_ESTATE = new Outcome.Refused("the placement does not match the estate");
-    private static final Outcome ABOVE_A_CAP = new Outcome.Refused("it is above one of its tenant's caps");
-    private static final Outcome UNPAID =
-            new Outcome.Refused("it counts on more than was paid and not spent, or than its bill");
-
-    /** They would stand whichever leases had ended. */
-    static final Set<Outcome> REFUSALS_OF_THE_RECORD_ITSELF = Set.of(OTHER_ESTATE, ABOVE_A_CAP, UNPAID);
-
     private final History history;
     private final EventWriter events;
     private final Accounts accounts;
@@ -84,17 +72,17 @@ final class QueryManager {
         }
         Claims claims = Claims.of(accounts.estate(), query, admission.placement());
         if (claims == null) {
-            return OTHER_ESTATE;
+            return new Outcome.Refused("the placement does not match the estate");
         }
         Leases.Held old = query.replaces() == null ? null : replaceable(query.replaces(), query);
         if (query.replaces() != null && old == null) {
-            return NOTHING_TO_REPLACE;
+            return new Outcome.Refused("the query that it replaces is not held by its tenant, or has another holder");
         }
         Snapshot.HeldLease shrunk = old != null && admit.onlyShrinks() ? old.stored() : null;
         TenantLimit rules = accounts.estate().rulesOf(query.tenant());
         TenantLimit tenant = shrunk == null ? rules : shrunk.shrinkingUnder(rules);
         if (!tenant.allowsLease(query) || !tenant.allowsBill(admission.placement())) {
-            return ABOVE_A_CAP;
+            return new Outcome.Refused("it is above one of its tenant's caps");
         }
         long paid = requireNonNullElse(admit.paidMicroUsd(), 0L);
         long billed = TenantClaims.microUsd(admission.placement()) - paid;
@@ -104,7 +92,7 @@ final class QueryManager {
                         > (old == null || old.transfer == null
                                 ? 0
                                 : old.transfer.mostCreditAt(leases.clockMs(), events.timeMs()))) {
-            return UNPAID;
+            return new Outcome.Refused("it counts on more than was paid and not spent, or than its bill");
         }
         Claims bill = TenantClaims.ofBill(accounts.estate(), tenant, billed);
         Claims takenOver = old == null ? Claims.NONE : replaced.roomOf(old);
@@ -115,6 +103,7 @@ final class QueryManager {
             return new Outcome.Refused("it keeps what was not held or is not needed, or gives nothing back");
         }
         String obstacle = accounts.obstacle(claims.plus(bill), takenOver);
+        obstacle = accounts.shutOut() ? obstacle : accounts.oldLog().obstacleTo(admit, obstacle);
         if (obstacle != null) {
             return new Outcome.Refused(obstacle);
         }

@@ -140,13 +140,23 @@ public record Snapshot(
                     id, claims, lengthMs, deadlineMs, pinnedMs, onShare, resumption, someShares, transfer, shared);
         }
 
+        /** On all its standing shares, or on none. */
+        public HeldLease resting(boolean onAll) {
+            return new HeldLease(id, claims, lengthMs, deadlineMs, pinnedMs, onAll, resumption, null, transfer, run);
+        }
+
+        public HeldLease until(long laterMs) {
+            return new HeldLease(
+                    id, claims, lengthMs, laterMs, pinnedMs, onShare, resumption, someShares, transfer, run);
+        }
+
         HeldLease pinnedToItsDeadline() {
             return new HeldLease(
                     id, claims, lengthMs, deadlineMs, deadlineMs, onShare, resumption, someShares, transfer, run);
         }
 
         /** Of these claims, those on borrowed quotas rest on standing shares. */
-        Claims onShares() {
+        public Claims onShares() {
             return onShare ? claims : requireNonNullElse(someShares, Claims.NONE);
         }
     }
@@ -242,14 +252,6 @@ public record Snapshot(
                     : holderNames.stream().map(String::intern).toList();
             return new ReplacedLease(lease.sharingNames(), successor.intern(), resumedUntilMs, names, staleShares);
         }
-
-        public ReplacedLease withStaleShares(@Nullable Claims stale) {
-            return new ReplacedLease(lease, successor, resumedUntilMs, holderNames, stale);
-        }
-    }
-
-    public Snapshot withReplaced(List<ReplacedLease> others) {
-        return new Snapshot(log, topology, queries, loans, clockMs, leases, others);
     }
 
     public ClusterConfig charter() {

@@ -16,9 +16,6 @@ final class StandingShares {
     /** By borrowed quota, what the leases on its standing share hold. */
     private final Map<Integer, Long> used = new HashMap<>();
 
-    /** For {@link Applied#leastLeftOfShares}. It is empty between batches. */
-    private final Map<Integer, Long> leastLeft = new HashMap<>();
-
     StandingShares(Snapshot snapshot, Accounts accounts) {
         cell = snapshot.cell();
         this.accounts = accounts;
@@ -61,28 +58,21 @@ final class StandingShares {
         if (held.onShare || loans.terms().shares().isEmpty()) {
             return;
         }
-        Claims resting = held.stored().onShares();
+        Snapshot.HeldLease stored = held.stored();
+        Claims resting = stored.onShares();
         Claims others = borrowedQuotas(held.claims).less(resting);
+        accounts.oldLog().triesShares(stored, others, quota -> leftOf(quota, inherited));
         Claims fitting = others.map((quota, amount) -> amount <= leftOf(quota, inherited) ? amount : 0);
         boolean all = fitting.size() == others.size();
         if (fitting.size() > 0 && (all || accounts.estate().has(Capability.PARTIAL_STANDING_SHARES))) {
             held.onShare = all;
             held.someShares = all ? null : resting.plus(fitting);
             count(fitting, 1);
-            for (int quota : fitting.resources()) {
-                leastLeft.merge(quota, leftOf(quota, inherited), Math::min);
-            }
         }
     }
 
     private long leftOf(int quota, Claims inherited) {
         return loans.terms().share(quota).open() - (used.getOrDefault(quota, 0L) - inherited.amountOf(quota));
-    }
-
-    Map<Integer, Long> takeLeastLeft() {
-        Map<Integer, Long> taken = Map.copyOf(leastLeft);
-        leastLeft.clear();
-        return taken;
     }
 
     /** A lease that has just shrunk another rests on the same shares, even those that have been closed since. */
@@ -98,11 +88,7 @@ final class StandingShares {
 
     /** Sound replicas may count differently until the level rises, which then counts anew. */
     long digest() {
-        return accounts.estate().has(Capability.SHARES_BY_LINE) ? digestOfCounts() : 0;
-    }
-
-    long digestOfCounts() {
-        return Digests.ofAmounts(used, amount -> amount);
+        return accounts.estate().has(Capability.SHARES_BY_LINE) ? Digests.ofAmounts(used, amount -> amount) : 0;
     }
 
     void released(Leases.Held held) {
@@ -119,10 +105,7 @@ final class StandingShares {
     }
 
     private Claims borrowedQuotas(Claims claims) {
-        return borrowedQuotas(claims, accounts.estate(), cell);
-    }
-
-    static Claims borrowedQuotas(Claims claims, Estate estate, int cell) {
+        Estate estate = accounts.estate();
         return claims.map((index, amount) -> {
             Resource resource = estate.resource(index);
             return resource.owner() != cell && resource.isTenantQuota() ? amount : 0;

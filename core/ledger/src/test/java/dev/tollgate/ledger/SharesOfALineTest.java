@@ -8,8 +8,6 @@ import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
 import java.util.List;
-import org.assertj.core.api.InstanceOfAssertFactories;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -42,17 +40,6 @@ class SharesOfALineTest {
         renewAReplacementOnToTheShare(FeatureLevel.THREE);
         apply(new Entry.Amend(new Amendment(ledger.snapshot().charter(), List.of()).raise(FeatureLevel.FOUR)));
         assertThat(twentyMoreFit(restarts)).isTrue();
-    }
-
-    @Test
-    void aCheckpointWithManyReplacedLeasesIsCopiedOnlyOnce() {
-        renewAReplacementOnToTheShare(FeatureLevel.THREE);
-        for (int query = 0; query < 6000; query++) {
-            admit("q" + query, 1, query < 8 ? null : "q" + (query - 8));
-        }
-        assertThat(new OtherReadings(ledger.snapshot()))
-                .extracting("readings", InstanceOfAssertFactories.LIST)
-                .hasSize(1);
     }
 
     private void renewAReplacementOnToTheShare(int featureLevel) {

@@ -25,6 +25,9 @@ public record Recipient(
     public enum Mismatch {
         /** It names no recipient, as in release 0.3.0. */
         UNADDRESSED,
+
+        /** It is from release 0.4.0. */
+        OLD_RELEASE,
         CLUSTER,
         NODE,
         GENERATION

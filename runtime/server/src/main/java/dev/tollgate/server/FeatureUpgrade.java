@@ -1,6 +1,7 @@
 package dev.tollgate.server;
 
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Recipient;
@@ -46,13 +47,21 @@ final class FeatureUpgrade {
 
     void start(Vertx vertx) {
         vertx.setPeriodic(CHECK_EVERY_MS, timer -> {
-            if (cluster.estate().hasLevel(FeatureLevel.LATEST)) {
+            if (isFinished()) {
                 raisingSinceMs = NEVER;
             } else {
                 var unused = cluster.syncNearest();
                 raiseIfAllCan();
             }
         });
+    }
+
+    /** Old data is raised without waiting for the agents, and so without an ID, which one of them may have. */
+    private boolean isFinished() {
+        Estate estate = cluster.estate();
+        return estate.hasLevel(FeatureLevel.LATEST)
+                && (estate.charter().clusterId() != null
+                        || Capability.ADDRESSED_MESSAGES.isIn(config.founding().featureLevel()));
     }
 
     private void raiseIfAllCan() {

@@ -103,6 +103,7 @@ public final class Node implements AutoCloseable {
         }
         switchboard.start();
         stopSteps.push(switchboard::stopReading);
+        switchboard.requireNoOlderReplica();
         SiteHealth health = config.role() == NodeConfig.Role.AGENT ? watchWorkers(config, cluster, loops, tls) : null;
         LocalReplica replica = takeRole(config, cluster, switchboard, replicas, health);
         if (replica != null) {

@@ -3,6 +3,7 @@ package dev.tollgate.server;
 import static dev.tollgate.server.Calls.query;
 import static dev.tollgate.server.Nodes.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a node does with each kind of address. The test writes the packets, and the replica is scripted. */
 @Timeout(60)
@@ -83,6 +86,41 @@ class AddressingTest {
 
         assertThat(new Envelope.Tell(leader.messages.take())).isEqualTo(echo(3));
         assertThat(metrics()).contains(dropped("unaddressed", 1));
+    }
+
+    @Test
+    void whatANodeFromBeforeTheLastReleaseAsksOrGossipsIsDropped() throws Exception {
+        start(Nodes.TWO_CELLS.foundedAt(FeatureLevel.THREE));
+        Recipient eu = Recipient.replica(null, "eu", "eu", GENERATION);
+
+        send(eu, new Envelope.Ask(0, 1, new Request.Renew("q@fra"), null, null, FeatureLevel.THREE));
+        send(eu, new Envelope.WhoLeads("test", FeatureLevel.THREE, null, null, 1, false));
+        send(eu, new Envelope.Tell(new Message.Gossip(1, 1, 1, 1, null, List.of(), null, null, new double[0], null)));
+        send(eu, echo(3));
+
+        assertThat(new Envelope.Tell(leader.messages.take())).isEqualTo(echo(3));
+        assertThat(metrics()).contains(dropped("old_release", 3));
+        assertThat(answers).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"eu", "agent"})
+    void aNodeDoesNotStartBesideAReplicaFromBeforeTheLastRelease(String node) throws Exception {
+        nodes = new Nodes(folder, Nodes.TWO_CELLS.foundedAt(FeatureLevel.THREE))
+                .replica("eu", "fra", "eu")
+                .replica("us", "iad", "us")
+                .agent("agent", "fra");
+        Envelope report = new Envelope.WhoLeads("us", FeatureLevel.THREE, null, null, 1, false);
+        new Mesh<Packet>(
+                        loops,
+                        null,
+                        Packet.class,
+                        (packet, from) -> from.send(new Packet(Recipient.caller(null, node), "us", report)))
+                .listen(Address.parse(nodes.peer("us").mesh()));
+
+        assertThatThrownBy(() -> nodes.start(nodes.deciding(), node))
+                .hasMessageContainingAll("us runs a release from before 0.5.0", "Stop every replica and agent");
+        assertThat(folder.resolve(node)).doesNotExist();
     }
 
     @Test

@@ -1,5 +1,7 @@
 package dev.tollgate.admission.requests;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.cells.RollbackDetector;
@@ -142,27 +144,24 @@ public final class AdminHandler {
 
     private void raiseFeatureLevel(Request.RaiseFeatureLevel raise, Consumer<Answer> reply) {
         ClusterConfig config = states.estate().charter();
-        if (config.featureLevel() >= raise.level()) {
+        boolean lacksId = config.clusterId() == null && raise.clusterId() != null;
+        if (config.featureLevel() > raise.level() || (config.featureLevel() == raise.level() && !lacksId)) {
             sync(reply);
         } else if (isChanging()) {
             // The ledger would refuse it, but it would stay in the log, which the last release could then not read.
             reply.accept(new Answer.Unavailable("Another change is under way."));
         } else if (mayAmend() && peers.allHaveThisVersion()) {
             ClusterConfig raised = amendment().raise(raise.level());
-            ClusterConfig next = raised.clusterId() == null && raise.clusterId() != null
-                    ? raised.withClusterId(raise.clusterId())
-                    : raised;
+            ClusterConfig next = lacksId ? raised.withClusterId(requireNonNull(raise.clusterId())) : raised;
             context.proposals().add(new Entry.Amend(next), reply, outcome -> synced());
         } else {
             reply.accept(whyNotAmending());
         }
     }
 
-    /** Data from before the last release is opened only after a full stop. Nodes of the last release may still run. */
+    /** Gossip from before release 0.5.0 never gets here, so a cell that has this version can run the level. */
     private void raiseOldData() {
-        if (!states.estateAhead().hasLevel(FeatureLevel.OLDEST)
-                && peers.allSay(
-                        gossip -> gossip.status() != null && gossip.status().bounds() != null)) {
+        if (!states.estateAhead().hasLevel(FeatureLevel.OLDEST)) {
             raiseFeatureLevel(new Request.RaiseFeatureLevel(FeatureLevel.OLDEST), answer -> {});
         }
     }

@@ -22,7 +22,7 @@ public final class Jurisdiction {
             "It has just started, and is asking the other cells whether its data is the latest.");
 
     private static final Answer MIGRATING = new Answer.Unavailable(
-            "Its data is from before release 0.4.0. It answers once every cell runs this release, or is fenced.");
+            "Its data is from before feature level 4. It answers once every cell runs this release, or is fenced.");
 
     private final ResourceStates states;
     private final RollbackDetector rollbacks;

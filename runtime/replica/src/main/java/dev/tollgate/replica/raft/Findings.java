@@ -37,7 +37,6 @@ final class Findings {
     /** None of these has anything to keep that the leader lacks. One that parts later in the term has not answered since. */
     private final Set<String> backers = new HashSet<>();
 
-    private final Set<String> olderReleases = new HashSet<>();
     private final Map<String, Difference> differences = new TreeMap<>();
 
     /** Those that have the leader's ledger, and were told by an earlier leader to replace it. */
@@ -58,7 +57,6 @@ final class Findings {
 
     /** {@code overruled}: a leader has told that replica to replace this ledger. */
     void compared(String name, Mark own, Mark theirs, boolean overruled) {
-        olderReleases.remove(name);
         boolean same = own.digest() == theirs.digest();
         if (same) {
             differences.remove(name);
@@ -80,12 +78,6 @@ final class Findings {
         backers.removeIf(backer -> unvouched.getOrDefault(backer, 0L) > undigestedAtDifference);
     }
 
-    /** It tells no digest. */
-    void runsAnOlderRelease(String name) {
-        differences.remove(name);
-        olderReleases.add(name);
-    }
-
     void isSilent(String name) {
         differences.remove(name);
     }
@@ -95,14 +87,13 @@ final class Findings {
                 .filter(other -> voters.contains(other.name) && !backers.contains(other.name))
                 .toList();
         long backing = count(voters, backers::contains);
-        long older = count(voters, name -> olderReleases.contains(name) && !backers.contains(name));
-        long unheard = voters.size() - backing - older - rivals.size();
+        long unheard = voters.size() - backing - rivals.size();
         boolean doubted = !overruledTwins.isEmpty() && !hasServed;
 
         long mostAgainst = unheard;
         for (Difference rival : rivals) {
             long alike = count(rivals, other -> other.theirs.digest() == rival.theirs.digest());
-            if (doubted || rival.moreAdmitted > 0 || alike > backing + older + unheard) {
+            if (doubted || rival.moreAdmitted > 0 || alike > backing + unheard) {
                 return new Verdict(term, false, List.of(), rival.name, true);
             }
             long perhapsAlike = count(
@@ -111,9 +102,9 @@ final class Findings {
                             || !other.theirs.position().equals(rival.theirs.position()));
             mostAgainst = Math.max(mostAgainst, perhapsAlike + unheard);
         }
-        boolean serves = doubted ? unheard == 0 : (hasServed && rivals.isEmpty()) || backing + older >= mostAgainst;
+        boolean serves = doubted ? unheard == 0 : (hasServed && rivals.isEmpty()) || backing >= mostAgainst;
         hasServed |= serves;
-        boolean prevails = backing >= mostAgainst + older;
+        boolean prevails = backing >= mostAgainst;
         List<String> overruled = differences.keySet().stream()
                 .filter(name -> serves && (prevails || backers.contains(name)))
                 .toList();

@@ -125,10 +125,8 @@ final class LedgerCheck {
     private void examine(String other, long term) {
         PeerStatus status = latestStatus(other);
         Report report = status == null ? null : status.details().ledger();
-        if (status == null) {
+        if (report == null) {
             findings.isSilent(other);
-        } else if (report == null) {
-            findings.runsAnOlderRelease(other);
         } else {
             Long needed = report.needsCheckpoint;
             Mark own = counterpartOf(report.mark, term);
@@ -164,8 +162,7 @@ final class LedgerCheck {
         if (!serves) {
             differsFromLeader = false;
         }
-        boolean olderRelease = status != null && report == null;
-        if ((!hasMatchedLeader || machine.overruledAt() != null) && !olderRelease) {
+        if (!hasMatchedLeader || machine.overruledAt() != null) {
             poller.poll(leader);
         }
     }

@@ -6,13 +6,13 @@ import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
-import dev.tollgate.ledger.OtherReadings;
+import dev.tollgate.ledger.OldLog;
 import dev.tollgate.ledger.RecoveredRaises;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.ledger.migration.Migration;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replica.activity.Activity;
-import dev.tollgate.replica.store.AdmissionInDoubt;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
@@ -30,7 +30,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.proto.RaftProtos.RoleInfoProto;
@@ -75,11 +74,8 @@ final class LedgerMachine extends BaseStateMachine {
     private final AtomicBoolean ending = new AtomicBoolean();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
 
-    /** Null unless the ledger comes from one of its checkpoint's {@link OtherReadings}. */
-    private @Nullable Snapshot reading;
-
-    /** It stays set if none is found, so that no checkpoint is taken without the admission while the replica stops. */
-    private boolean isBetweenReadings;
+    /** Null unless the state was opened below feature level 4, and the log has yet to leave that behind. */
+    private @Nullable Migration migration;
 
     /** All that is replaced when a checkpoint is loaded. */
     private record State(
@@ -88,7 +84,6 @@ final class LedgerMachine extends BaseStateMachine {
             Ledger ledger,
             DigestTrail trail,
             CheckpointSchedule schedule,
-            OtherReadings readings,
             Proposal.Joiner pieces) {}
 
     /** What a batch gave. {@code applied} is null if it was out of turn. */
@@ -110,7 +105,6 @@ final class LedgerMachine extends BaseStateMachine {
         this.listener = listener;
         otherSites = new OtherSites(data, new Estate(founding.charter()));
         logFolder = new LogFolderSync(data);
-        AdmissionInDoubt.requireNone(data);
         StoredVoters.restore(data, checkpoints.latest());
         state = load();
     }
@@ -128,11 +122,8 @@ final class LedgerMachine extends BaseStateMachine {
 
     private State open(@Nullable Checkpoint from) throws IOException {
         Snapshot snapshot = from == null ? founding : from.ledger();
-        reading = null;
-        return open(from, snapshot, new OtherReadings(snapshot));
-    }
-
-    private State open(@Nullable Checkpoint from, Snapshot snapshot, OtherReadings readings) throws IOException {
+        Position position = from == null ? Position.NONE : from.position();
+        migration = Migration.of(snapshot, new LogAhead(log, position));
         DiskHistory history = new DiskHistory(data.scratch().resolve("history"), from, listener::failed);
         CheckpointSchedule schedule = new CheckpointSchedule(tuning);
         if (from != null) {
@@ -143,9 +134,11 @@ final class LedgerMachine extends BaseStateMachine {
             }
         }
         Activity activity = new Activity(snapshot, from == null ? null : from.activity(), history);
-        Ledger ledger = new Ledger(RecoveredRaises.into(snapshot, after -> history.events(after, 1000)), activity);
-        DigestTrail trail = new DigestTrail(from == null ? Position.NONE : from.position(), ledger);
-        return new State(history, activity, ledger, trail, schedule, readings, new Proposal.Joiner());
+        Ledger ledger = new Ledger(
+                RecoveredRaises.into(snapshot, after -> history.events(after, 1000)),
+                activity,
+                migration == null ? OldLog.NONE : migration);
+        return new State(history, activity, ledger, new DigestTrail(position, ledger), schedule, new Proposal.Joiner());
     }
 
     /** Ratis calls this just before it loads its log. */
@@ -233,12 +226,8 @@ final class LedgerMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         Position position = new Position(entry.getTerm(), entry.getIndex());
         terms = terms.with(position, LoggedTerms.stampOf(entry));
-        if (transaction.getStateMachineContext() != null) {
-            // This replica proposed it, so its own ledger now answers.
-            state.readings.settle();
-        }
-        Step step = advanceBestReading(entry);
         State now = state;
+        Step step = advance(now, entry);
         if (step != null && now.ledger.hasLevel(FeatureLevel.TWO)) {
             terms = terms.withOrigin(LoggedTerms.stampOf(entry));
         }
@@ -253,70 +242,37 @@ final class LedgerMachine extends BaseStateMachine {
             otherSites.follow(applied.books().estate(), applied.books()::fenced);
             listener.applied(applied);
         }
-        if (overruledAt == null && now.readings.areSettled() && now.schedule.applied(step.bytes)) {
+        endMigrationIfDone();
+        if (overruledAt == null && !isInDoubt() && now.schedule.applied(step.bytes)) {
             checkpoint(now, position);
         }
     }
 
-    private @Nullable Step advanceBestReading(LogEntryProto entry) throws IOException {
-        OtherReadings readings = state.readings;
-        Step step = advance(state, entry, batch -> readings.apply(batch, state.history));
-        if (step == null || step.applied == null) {
-            return step;
+    /** A checkpoint follows, so that the old records are applied only once. */
+    private void endMigrationIfDone() {
+        if (migration == null || !migration.isDone()) {
+            return;
         }
-        readings.follow(state.ledger, step.applied);
-        Snapshot better = readings.betterThan(state.ledger, step.applied.outcomes());
-        String doubted = readings.admissionInDoubt();
-        if (better == null && doubted == null) {
-            return step;
+        Migration.Remnant remnant = migration.remnant();
+        if (remnant != null) {
+            LoggerFactory.getLogger(LedgerMachine.class)
+                    .warn(
+                            "The old data does not say whether some leases rested on a standing share. This cell's events"
+                                    + " after number {} may have been renumbered. These leases have ended, and keep"
+                                    + " their room until their time runs out: {}. See docs/upgrades.md.",
+                            remnant.sameUpToSeq(),
+                            remnant.ended());
         }
-        isBetweenReadings = true;
-        boolean anyDiffers = false;
-        for (int round = 0; better == null && round < readings.rounds(); round++) {
-            readings.beginRound(round);
-            reopen();
-            applyAgain(entry.getIndex(), true);
-            better = readings.betterThan(state.ledger, step.applied.outcomes());
-            anyDiffers |= readings.anyIsLeft();
-        }
-        if (better != null) {
-            reading = better;
-            reopen();
-            step = applyAgain(entry.getIndex(), false);
-        } else if (!readings.roundsCoverAll()) {
-            AdmissionInDoubt.stopFor(requireNonNull(doubted), data);
-            readings.giveUpLog();
-            LoggerFactory.getLogger(LedgerMachine.class).warn("The admission of {} is given up, as ordered.", doubted);
-        } else if (!anyDiffers) {
-            readings.settle();
-        }
-        isBetweenReadings = false;
-        listener.historyReplaced();
-        return step;
+        migration = null;
+        state.schedule.want();
     }
 
-    private void reopen() throws IOException {
-        Checkpoint from = requireNonNull(checkpoints.latest());
-        state.history.close();
-        state = open(from, reading == null ? from.ledger() : reading, state.readings);
-    }
-
-    /** Brings a state that was just opened up to that entry, and returns what the entry gave. */
-    private @Nullable Step applyAgain(long last, boolean withReadings) throws IOException {
-        State now = state;
-        Consumer<Batch> beforehand = withReadings ? batch -> now.readings.apply(batch, now.history) : batch -> {};
-        Step step = null;
-        for (long index = now.trail.latest().position().index() + 1; index <= last; index++) {
-            step = advance(now, requireNonNull(log.division().getRaftLog().get(index)), beforehand);
-            if (withReadings && step != null && step.applied != null) {
-                now.readings.dropRefuted(step.applied.outcomes());
-            }
-        }
-        return step;
+    private boolean isInDoubt() {
+        return migration != null && migration.hasDoubts();
     }
 
     /** Null unless the entry completes a batch. */
-    private static @Nullable Step advance(State now, LogEntryProto entry, Consumer<Batch> beforehand) {
+    private static @Nullable Step advance(State now, LogEntryProto entry) {
         ByteString bytes = entry.hasStateMachineLogEntry()
                 ? now.pieces.add(entry.getStateMachineLogEntry().getLogData())
                 : null;
@@ -324,7 +280,6 @@ final class LedgerMachine extends BaseStateMachine {
         if (bytes != null) {
             // The leader decodes its own batch too, since the object may hold what the bytes do not.
             Batch batch = Binary.decode(bytes.toByteArray(), Batch.class);
-            beforehand.accept(batch);
             step = new Step(batch.epoch(), bytes.size(), now.ledger.apply(batch));
             now.history.endBatch();
             if (step.applied != null) {
@@ -352,6 +307,7 @@ final class LedgerMachine extends BaseStateMachine {
         if (overruledAt != null || paused || !parted.equals(state.trail)) {
             return false;
         }
+        migration = null;
         checkpointNow();
         overruledAt = getLastAppliedTermIndex().getIndex();
         return true;
@@ -380,8 +336,9 @@ final class LedgerMachine extends BaseStateMachine {
         checkpoints.keepAsParted();
         state = open(checkpoints.adopt(good.folder(), good.position()));
         checkpoints.dropAllBut(1);
-        state.readings.settle();
-        applyAgain(applied, false);
+        for (long index = from + 1; index <= applied; index++) {
+            advance(state, requireNonNull(log.division().getRaftLog().get(index)));
+        }
         rejoined();
         return true;
     }
@@ -396,7 +353,6 @@ final class LedgerMachine extends BaseStateMachine {
     }
 
     private void checkpoint(State now, Position position) {
-        reading = null;
         Checkpoint.Extras extras = new Checkpoint.Extras(now.activity.stored(), voters, terms);
         Future<?> unused = now.history
                 .checkpoint(checkpoints, position, now.ledger.snapshot(), extras)
@@ -414,10 +370,9 @@ final class LedgerMachine extends BaseStateMachine {
         if (!paused
                 && overruledAt == null
                 && betweenEntries
-                && !isBetweenReadings
+                && !isInDoubt()
                 && !applied.equals(Position.NONE)
                 && now.schedule.begin()) {
-            now.readings.giveUpLog();
             now.history.endBatch();
             checkpoint(now, applied);
         }

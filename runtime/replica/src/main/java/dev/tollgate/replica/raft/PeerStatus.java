@@ -28,7 +28,7 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param origin what tells its cell from one that was founded alike, or zero
      * @param terms the latest terms of its records. Null from the release before this one.
      * @param tailTerms the first entry of each term beyond what it knows to be committed, or null if it does not say
-     * @param ledger null from release 0.4.0 or earlier
+     * @param ledger null from release 0.4.0 or earlier, whose answer counts as a fault
      * @param brisk its disk and processor have kept {@link Pace}. False from those releases.
      * @param resting it was too slow as the leader, and does not want the lead back yet
      */

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The leader has the ledger a. Each word is a follower's ledger, or says that it is silent or old. After a letter, + and -
+ * The leader has the ledger a. Each word is a follower's ledger, or says that it is silent. After a letter, + and -
  * mean more and fewer admissions, ! that it has been overruled, and > that it was read at a later entry.
  */
 class FindingsTest {
@@ -41,9 +41,6 @@ class FindingsTest {
         the twin of an overruled ledger gives way             | a! b             | yields to 2
         an overruled ledger stays if no other is left         | a! a!            | serves []
         a follower that has finished its repair confirms      | a! silent; a silent | serves []
-        older releases do not hold up an upgrade              | old silent       | serves []
-        an older release's silence overrules nobody           | b old            | serves []
-        a leader gives way once the last upgrade outvotes it  | b old; b b       | yields to 1
         """)
     void theCellsLedgerIsTheOneThatHasAnswered(String name, String rounds, String expected) {
         Findings findings = new Findings(1, "0");
@@ -60,14 +57,12 @@ class FindingsTest {
     }
 
     private static void hear(Findings findings, String follower, String word) {
-        switch (word) {
-            case "silent" -> findings.isSilent(follower);
-            case "old" -> findings.runsAnOlderRelease(follower);
-            default -> {
-                Position at = new Position(1, word.contains(">") ? 8 : 7);
-                Mark theirs = new Mark(at, word.charAt(0), word.contains("+") ? 6 : word.contains("-") ? 4 : 5, 0);
-                findings.compared(follower, new Mark(at, 'a', 5, 0), theirs, word.contains("!"));
-            }
+        if (word.equals("silent")) {
+            findings.isSilent(follower);
+        } else {
+            Position at = new Position(1, word.contains(">") ? 8 : 7);
+            Mark theirs = new Mark(at, word.charAt(0), word.contains("+") ? 6 : word.contains("-") ? 4 : 5, 0);
+            findings.compared(follower, new Mark(at, 'a', 5, 0), theirs, word.contains("!"));
         }
     }
 

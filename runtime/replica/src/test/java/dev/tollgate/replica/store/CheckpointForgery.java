@@ -14,9 +14,17 @@ public final class CheckpointForgery {
     public static void dropStaleShares(DataFolder data) throws IOException {
         edit(
                 data,
-                ours -> ours.withReplaced(ours.replaced().stream()
-                        .map(old -> old.withStaleShares(null))
-                        .toList()));
+                ours -> new Snapshot(
+                        ours.log(),
+                        ours.topology(),
+                        ours.queries(),
+                        ours.loans(),
+                        ours.clockMs(),
+                        ours.leases(),
+                        ours.replaced().stream()
+                                .map(old -> new Snapshot.ReplacedLease(
+                                        old.lease(), old.successor(), old.resumedUntilMs(), old.holderNames(), null))
+                                .toList()));
     }
 
     public static void dropLeases(DataFolder data) throws IOException {

@@ -71,7 +71,7 @@ final class Addressing {
     @Nullable
     Packet bounce(Packet stray) {
         Packet.Header header = stray.header();
-        return header == null || stray.envelope() instanceof Envelope.Bounced
+        return header == null || OlderNodes.sent(stray) || stray.envelope() instanceof Envelope.Bounced
                 ? null
                 : new Packet(
                         Recipient.caller(header.to().cluster(), header.from()),
@@ -102,6 +102,9 @@ final class Addressing {
         Packet.Header header = packet.header();
         if (header == null) {
             return Mismatch.UNADDRESSED;
+        }
+        if (OlderNodes.sent(packet)) {
+            return Mismatch.OLD_RELEASE;
         }
         Mismatch mismatch = header.to().mismatchWith(here);
         // A cell that was founded anew on empty disks must still hear that its own cluster remembers another log. And
@@ -137,9 +140,8 @@ final class Addressing {
             return;
         }
         Packet.Header header = packet.header();
-        if (header == null) {
-            LOG.warn(
-                    "Dropped a message from a node of release 0.3.0 or earlier, which cannot run beside this one. Upgrade it.");
+        if (header == null || mismatch == Mismatch.OLD_RELEASE) {
+            LOG.error("Dropped a message. {}", OlderNodes.refusal(header == null ? "Its sender" : header.from()));
         } else {
             LOG.warn(
                     "Dropped a message from {} ({} differs): it is for {}, and this is {}. Give that node its current"

@@ -25,8 +25,10 @@ import dev.tollgate.worker.SiteHealth;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -49,6 +51,8 @@ public final class Switchboard implements Agent.Network {
     private final BulkyMessages unsent = new BulkyMessages(Math.max(64 << 20, HEAP_BYTES / 8));
 
     private final UpgradeReports reports = new UpgradeReports();
+
+    private final OlderNodes olderNodes = new OlderNodes();
 
     private final WitnessCall witnessCall = new WitnessCall();
 
@@ -152,6 +156,20 @@ public final class Switchboard implements Agent.Network {
     public void start() throws IOException {
         mesh.listen(Address.parse(config.listen().mesh()));
         repeat(() -> routes.forEach(CellRoute::sweep));
+    }
+
+    /** Call it before the node opens its data. It returns at once in a cluster that no older release has run. */
+    public void requireNoOlderReplica() throws IOException {
+        if (config.founding().featureLevel() < FeatureLevel.OLDEST) {
+            Map<String, Connection<Packet>> called = new TreeMap<>();
+            for (NodeConfig.Peer peer : peers.serving()) {
+                if (peer.role() == NodeConfig.Role.REPLICA) {
+                    called.put(peer.name(), mesh.to(peer.mesh()));
+                    call(peer.name(), 0);
+                }
+            }
+            olderNodes.requireNoneAmong(called);
+        }
     }
 
     /** Makes this process answer the probes for its site, each once its healthy millicores have been counted. */
@@ -270,6 +288,9 @@ public final class Switchboard implements Agent.Network {
 
     /** The only way in from the mesh. */
     private void unpack(Packet packet, Connection<Packet> from) {
+        if (from.isDialled()) {
+            olderNodes.heard(packet);
+        }
         if (addressing.accepts(packet)) {
             WayBack back = (answer, left) -> from.send(addressing.answer(packet, answer), left);
             if (from.isDialled() || !turnsAwayAsACopy(packet, back)) {

@@ -38,7 +38,7 @@ public final class OldNodesCanRead implements Invariant {
 
     @Override
     public void recorded(int cell, Event event) {
-        raised |= event instanceof Event.Amend amend && amend.charter().featureLevel() > FeatureLevel.OLDEST;
+        raised |= event instanceof Event.Amend amend && amend.charter().featureLevel() > FeatureLevel.THREE;
     }
 
     @Override
