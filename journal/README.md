@@ -33,6 +33,7 @@ Each bug has a file too, named `bug-ID-...`. [The known issues](../README.md#kno
 - [Moving a running query](replacing.md)
 - [Ownership that can move](ownership.md)
 - [The feature level](feature-level.md)
+- [Old data migrates once](old-data-migrates-once.md)
 - [Splitting what every feature touches](room-to-grow.md)
 - [Founding, and cells that go back in time](founding.md)
 - [Replicating the ledger](replication.md)

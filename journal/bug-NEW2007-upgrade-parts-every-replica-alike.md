@@ -18,3 +18,5 @@ If one takes a record that the replica refuses, the replica applies the log agai
 **Test.** `OldCheckpointReadingTest`, on a real log. For more lines than those ledgers cover, and for what is left, see [NEW2200](bug-NEW2200-lapsed-lease-comes-back.md).
 
 **Run again.** The first case holds on real processes.
+
+**Since then,** [the migration](old-data-migrates-once.md) has replaced the readings and their tests.

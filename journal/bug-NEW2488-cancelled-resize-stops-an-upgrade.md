@@ -14,3 +14,5 @@ A checkpoint of 0.4.0 had ten unfinished replacements, and a loan had lapsed sin
 **Cost.** None. A race with an expiry or with a loss of room can still stop a replica needlessly, as NEW2200 says.
 
 **Run again.** The first case holds on real processes.
+
+**Since then,** [the migration](old-data-migrates-once.md) has replaced the readings and their tests.

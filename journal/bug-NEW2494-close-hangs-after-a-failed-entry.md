@@ -11,6 +11,6 @@ The updater had stopped applying, found the server already closing, and looped.
 
 **What lost,** by argument. Never to throw would leave Ratis running beside a ledger that has stopped.
 
-**Test.** `OldCheckpointReadingTest.aReplicaClosesThoughTheCloseOvertakesItsFailureToApply`, which failed without the fix. The other order has no test of its own.
+**Test.** `OldDataTest.aReplicaClosesThoughTheCloseOvertakesItsFailureToApply`, which failed without the fix. The other order has no test of its own.
 
 **Cost.** None.

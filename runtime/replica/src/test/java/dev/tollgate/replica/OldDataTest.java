@@ -202,6 +202,21 @@ class OldDataTest implements Consensus.Listener {
     }
 
     @Test
+    void aReplicaThatGetsALeasesReplacementAfterItHasAppliedTheLapseKeepsBoth() throws Exception {
+        found(1);
+        lapseBesideALine(false);
+        leader.close();
+        old.set(0, start(0, false));
+        apply(new Entry.Barrier());
+        assertThat(leader.history().find("further@s0").ending()).isEqualTo(Lease.State.EXPIRED);
+
+        admit("resized", "t", 36, "further");
+
+        assertThat(leader.history().find("further@s0").ending()).isEqualTo(Lease.State.COMPLETED);
+        stopOldRelease();
+    }
+
+    @Test
     void aReplicaClosesThoughTheCloseOvertakesItsFailureToApply() throws Exception {
         found(1);
         failureMayReturn = new CompletableFuture<>();

@@ -5,8 +5,10 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.Reasons;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * The log does not say which records the old ledger took, but its leader went on from what that ledger held. It decided an ID
@@ -25,6 +27,12 @@ final class LaterDecisions {
     private final Map<String, Turn> lastDecided = new HashMap<>();
     private final Map<String, List<Replacement>> replacementsOf = new HashMap<>();
 
+    /** The IDs whose next decision or replacement would change an answer that has been given. */
+    private final Set<String> takenAsLast = new HashSet<>();
+
+    private final Set<String> takenAsNotReplaced = new HashSet<>();
+    private boolean isContradicted;
+
     LaterDecisions(Migration.Log log) {
         this.log = log;
     }
@@ -32,23 +40,40 @@ final class LaterDecisions {
     boolean overrule(Entry.Admit admit, Batch present) {
         log.readOn(this::note);
         Turn last = lastDecided.get(admit.query().id());
-        return last != null && last.compareWith(present) > 0;
+        boolean overruled = last != null && last.compareWith(present) > 0;
+        if (!overruled) {
+            takenAsLast.add(admit.query().id());
+        }
+        return overruled;
     }
 
     /** Whether an admission that nothing overrules replaces that lease, in the present batch or later. */
     boolean replace(String id, Batch present) {
         log.readOn(this::note);
-        return replacementsOf.getOrDefault(id, List.of()).stream()
-                .anyMatch(next -> next.turn.compareWith(present) >= 0 && next.turn.equals(lastDecided.get(next.id)));
+        for (Replacement next : replacementsOf.getOrDefault(id, List.of())) {
+            if (next.turn.compareWith(present) >= 0 && next.turn.equals(lastDecided.get(next.id))) {
+                takenAsLast.add(next.id);
+                return true;
+            }
+        }
+        takenAsNotReplaced.add(id);
+        return false;
+    }
+
+    /** Whether records that the replica did not have yet would have changed an answer. */
+    boolean haveChanged() {
+        log.readOn(this::note);
+        return isContradicted;
     }
 
     private void note(Batch batch) {
         Turn turn = new Turn(batch.epoch(), batch.seq());
         for (Entry entry : batch.entries()) {
             if (entry instanceof Entry.Admit admit) {
-                lastDecided.put(admit.query().id(), turn);
+                decided(admit.query().id(), turn);
                 String replaces = admit.query().replaces();
                 if (replaces != null) {
+                    isContradicted |= takenAsNotReplaced.contains(replaces);
                     replacementsOf
                             .computeIfAbsent(replaces, old -> new ArrayList<>(1))
                             .add(new Replacement(admit.query().id(), turn));
@@ -56,8 +81,13 @@ final class LaterDecisions {
             } else if (entry instanceof Entry.Reject reject
                     && !reject.decision().reason().equals(Reasons.CANCELLED)) {
                 // A cancellation is left out, since it does not wait for an admission that is on its way.
-                lastDecided.put(reject.decision().id(), turn);
+                decided(reject.decision().id(), turn);
             }
         }
+    }
+
+    private void decided(String id, Turn turn) {
+        lastDecided.put(id, turn);
+        isContradicted |= takenAsLast.contains(id);
     }
 }

@@ -90,9 +90,19 @@ public final class Migration implements OldLog {
         return isOver && hasLevelFour;
     }
 
-    /** Null if every answer is as it was. */
-    public @Nullable Remnant remnant() {
-        return sameUpToSeq == null ? null : new Remnant(sameUpToSeq, List.copyOf(ended));
+    /** If so, the replica was behind, and has since got records that show a choice to be wrong. */
+    public boolean mustStartAgain() {
+        return !isOver && sameUpToSeq != null && later.haveChanged();
+    }
+
+    /** It is given once, after the last old record. Null at other times, and if every answer is as it was. */
+    public @Nullable Remnant takeRemnant() {
+        if (!isOver || sameUpToSeq == null) {
+            return null;
+        }
+        Remnant remnant = new Remnant(sameUpToSeq, List.copyOf(ended));
+        sameUpToSeq = null;
+        return remnant;
     }
 
     @Override
@@ -179,7 +189,7 @@ public final class Migration implements OldLog {
         }
         // Release 0.5.0 may have raised the level. It counted the shares anew, and stored all that it knew from then
         // on.
-        isOver |= hasLevelFour && setAside.isEmpty();
+        isOver |= hasLevelFour && setAside.isEmpty() && !mustStartAgain();
     }
 
     /** The old leader may have renewed them. Returns those that no holder can be running on any more. */

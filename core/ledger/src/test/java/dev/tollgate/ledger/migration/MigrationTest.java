@@ -51,7 +51,7 @@ class MigrationTest {
 
         assertThat(apply(now, new Entry.Renew("further"))).isEqualTo(new Outcome.Settled(Lease.State.EXPIRED));
         assertThat(apply(now, OldCell.admission("next", "other", 54, null))).isInstanceOf(Outcome.Refused.class);
-        assertThat(now.migration().remnant().ended()).containsExactly("further");
+        assertThat(now.migration().takeRemnant().ended()).containsExactly("further");
         apply(now, new Entry.Complete("further", null));
         assertThat(reservedCores(now.ledger())).isEqualTo(12);
     }
@@ -115,6 +115,19 @@ class MigrationTest {
     }
 
     @Test
+    void aReplicaThatGetsThatRejectionLateStartsAgain() {
+        lapseBeside(false, 35);
+        old.admit("rest", "other", 88, null);
+        Batch rejection = old.log.remove(old.log.size() - 1);
+
+        Migrated now = old.migrate(checkpoint);
+        assertThat(now.migration().mustStartAgain()).isFalse();
+        old.log.add(rejection);
+
+        assertThat(now.migration().mustStartAgain()).isTrue();
+    }
+
+    @Test
     void theRoomIsKeptForAsLongAsTheOldLeaderRenewedIt() {
         lapseBeside(false, 35);
         for (int renewal = 0; renewal < 3; renewal++) {
@@ -138,7 +151,7 @@ class MigrationTest {
         Migrated now = old.migrate(checkpoint);
         now.open();
 
-        assertThat(now.migration().remnant()).isNull();
+        assertThat(now.migration().takeRemnant()).isNull();
         assertThat(now.history().events()).isEqualTo(old.history.events());
         assertThat(reservedCores(now.ledger())).isEqualTo(reservedCores(old.ledger));
     }
@@ -200,8 +213,9 @@ class MigrationTest {
             for (Checkpoint from : runAtRandom(cell, new Random(seed), ids)) {
                 Migrated now = cell.migrate(from);
                 now.open();
-                assertKeepsAll(cell, now, ids, "seed " + seed + ", batch " + from.batches());
-                withARemnant += now.migration().remnant() == null ? 0 : 1;
+                Migration.Remnant remnant = now.migration().takeRemnant();
+                assertKeepsAll(cell, now, ids, remnant, "seed " + seed + ", batch " + from.batches());
+                withARemnant += remnant == null ? 0 : 1;
             }
         }
         assertThat(withARemnant).isGreaterThan(200);
@@ -236,7 +250,8 @@ class MigrationTest {
         return checkpoints;
     }
 
-    private static void assertKeepsAll(OldCell cell, Migrated now, List<String> ids, String where) {
+    private static void assertKeepsAll(
+            OldCell cell, Migrated now, List<String> ids, Migration.Remnant remnant, String where) {
         for (String id : ids) {
             assertThat(now.history().find(id).decision())
                     .as("%s at %s", id, where)
@@ -253,7 +268,6 @@ class MigrationTest {
                     .as("%s keeps its room at %s", promised.id(), where)
                     .anyMatch(kept -> kept.id().equals(promised.id()) && kept.deadlineMs() >= promised.deadlineMs());
         }
-        Migration.Remnant remnant = now.migration().remnant();
         int same = remnant == null ? cell.history.events().size() : (int) remnant.sameUpToSeq();
         assertThat(now.history().events().subList(0, same))
                 .as(where)

@@ -22,9 +22,9 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A running ledger of 0.4.0 and its log. It owns a site of 100 cores, and has a standing share of 50 of a quota that the other
@@ -46,7 +46,7 @@ final class OldCell {
     private static final int QUOTA = new Estate(CHARTER).resourceIndex(Resource.coreQuotaName("t"));
 
     /** A ledger that began at one of the checkpoints, and has applied the log since. */
-    record Migrated(Ledger ledger, MemoryHistory history, Migration migration, List<Outcome> outcomes) {
+    record Migrated(Ledger ledger, MemoryHistory history, Migration migration) {
         /** As this release's first leader does. */
         Applied open() {
             return ledger.apply(Batch.opening(2, 0));
@@ -129,11 +129,12 @@ final class OldCell {
         MemoryHistory copy = new MemoryHistory();
         history.events().stream().limit(from.ledger.lastSeq()).forEach(copy::append);
         List<Batch> since = List.copyOf(log.subList(from.batches, log.size()));
-        Iterator<Batch> unread = since.iterator();
-        Migration migration = Migration.of(from.ledger, unread::forEachRemaining);
+        AtomicInteger read = new AtomicInteger(from.batches);
+        Migration migration = Migration.of(
+                from.ledger,
+                reader -> log.subList(read.getAndSet(log.size()), log.size()).forEach(reader));
         Ledger restored = new Ledger(from.ledger, copy, migration);
-        List<Outcome> outcomes = new ArrayList<>();
-        since.forEach(batch -> outcomes.addAll(restored.apply(batch).outcomes()));
-        return new Migrated(restored, copy, migration, outcomes);
+        since.forEach(restored::apply);
+        return new Migrated(restored, copy, migration);
     }
 }

@@ -226,8 +226,13 @@ final class LedgerMachine extends BaseStateMachine {
         LogEntryProto entry = transaction.getLogEntry();
         Position position = new Position(entry.getTerm(), entry.getIndex());
         terms = terms.with(position, LoggedTerms.stampOf(entry));
+        Step step = advance(state, entry);
+        if (step != null && migration != null && migration.mustStartAgain()) {
+            state.history.close();
+            step = applyAgain(checkpoints.latest(), entry.getIndex());
+            listener.historyReplaced();
+        }
         State now = state;
-        Step step = advance(now, entry);
         if (step != null && now.ledger.hasLevel(FeatureLevel.TWO)) {
             terms = terms.withOrigin(LoggedTerms.stampOf(entry));
         }
@@ -242,18 +247,14 @@ final class LedgerMachine extends BaseStateMachine {
             otherSites.follow(applied.books().estate(), applied.books()::fenced);
             listener.applied(applied);
         }
-        endMigrationIfDone();
+        followMigration();
         if (overruledAt == null && !isInDoubt() && now.schedule.applied(step.bytes)) {
             checkpoint(now, position);
         }
     }
 
-    /** A checkpoint follows, so that the old records are applied only once. */
-    private void endMigrationIfDone() {
-        if (migration == null || !migration.isDone()) {
-            return;
-        }
-        Migration.Remnant remnant = migration.remnant();
+    private void followMigration() {
+        Migration.Remnant remnant = migration == null ? null : migration.takeRemnant();
         if (remnant != null) {
             LoggerFactory.getLogger(LedgerMachine.class)
                     .warn(
@@ -263,8 +264,20 @@ final class LedgerMachine extends BaseStateMachine {
                             remnant.sameUpToSeq(),
                             remnant.ended());
         }
-        migration = null;
-        state.schedule.want();
+        if (migration != null && migration.isDone()) {
+            migration = null;
+            state.schedule.want();
+        }
+    }
+
+    /** Opens that checkpoint, applies the log up to that entry, and returns what the entry gave. */
+    private @Nullable Step applyAgain(@Nullable Checkpoint from, long last) throws IOException {
+        state = open(from);
+        Step step = null;
+        for (long index = state.trail.latest().position().index() + 1; index <= last; index++) {
+            step = advance(state, requireNonNull(log.division().getRaftLog().get(index)));
+        }
+        return step;
     }
 
     private boolean isInDoubt() {
@@ -334,11 +347,8 @@ final class LedgerMachine extends BaseStateMachine {
         }
         state.history.close();
         checkpoints.keepAsParted();
-        state = open(checkpoints.adopt(good.folder(), good.position()));
+        applyAgain(checkpoints.adopt(good.folder(), good.position()), applied);
         checkpoints.dropAllBut(1);
-        for (long index = from + 1; index <= applied; index++) {
-            advance(state, requireNonNull(log.division().getRaftLog().get(index)));
-        }
         rejoined();
         return true;
     }
