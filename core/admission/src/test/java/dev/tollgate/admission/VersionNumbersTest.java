@@ -58,7 +58,7 @@ class VersionNumbersTest {
     }
 
     @Test
-    void aRestoredBackupOfTheLastReleaseDoesNotGoOnFromItsVersion() {
+    void aRestoredBackupOfAnOlderReleaseDoesNotGoOnFromItsVersion() {
         ClusterConfig old = new Amendment(FIRST, List.of()).raise(FeatureLevel.THREE);
         start(0, old);
         start(1, old);
@@ -68,9 +68,7 @@ class VersionNumbersTest {
         assertThat(versionAt(0)).as("the version after a restore").isGreaterThan(old.version() + 100_000);
         assertThat(ask(0, new Request.Amend(TOPOLOGY.withAdmissionUsd(6.0), versionAt(0))))
                 .isInstanceOf(Answer.Synced.class);
-        assertThat(versionAt(1))
-                .as("the last release tells the author by the millions")
-                .isLessThan(1_000_000);
+        assertThat(versionAt(1)).isEqualTo(versionAt(0));
     }
 
     /** The last release cannot even read a raise that the ledger has refused. */

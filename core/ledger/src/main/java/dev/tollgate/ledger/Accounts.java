@@ -21,6 +21,7 @@ final class Accounts {
 
     private final int cell;
     private final EventWriter events;
+    private final OldLog oldLog;
     private final Loans loans;
     private Fences fences;
     private long dateMs;
@@ -32,7 +33,8 @@ final class Accounts {
     private Totals capacityInForce;
     private long withheldDigest;
 
-    Accounts(Snapshot snapshot, EventWriter events) {
+    Accounts(Snapshot snapshot, EventWriter events, OldLog oldLog) {
+        this.oldLog = oldLog;
         this.events = events;
         cell = snapshot.cell();
         estate = new Estate(snapshot.charter());
@@ -92,6 +94,10 @@ final class Accounts {
                 && (provenDate == null || provenDate.bounds().hasLatest())) {
             fences = fences.datedAt(latestDateMs());
         }
+    }
+
+    OldLog oldLog() {
+        return oldLog;
     }
 
     Loans loans() {

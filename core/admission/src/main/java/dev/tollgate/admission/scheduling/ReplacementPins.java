@@ -58,8 +58,7 @@ final class ReplacementPins {
             return;
         }
         HeldLease lease = leaseOf(booking, plan);
-        Claims unpinned =
-                states.estate().has(Capability.INHERITED_PINS) ? lease.claims().less(old.claims()) : lease.claims();
+        Claims unpinned = lease.claims().less(old.claims());
         if (Pins.mayBeNeededBy(lease) && !loans.behind(unpinned).isEmpty()) {
             Wanted wanted = new Wanted(booking, lease, context.time().stamp());
             byBooking.put(booking, wanted);
