@@ -2,7 +2,7 @@
 
 Status: open
 
-Seed 2006710 of `simulate` shows it, and failed before the latest fixes too. It was not run on real processes.
+Seed 2006710 of `simulate` shows it on 0.5.0. That seed now takes another course, so the test scripts the case. It was not run on real processes.
 
 A job submits without the label `tollgate.holder`, and cancels under its name while the query waits. The query then fits with nobody asking, and is set aside for its `lease_s` of 74 s. The cancel is answered 202 throughout, and the simulation allows 40 s.
 

@@ -2,6 +2,8 @@ package dev.tollgate.simulation.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.Query;
+import dev.tollgate.admission.Request;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.formats.Binary;
@@ -63,11 +65,21 @@ class SimulationTest {
         assertThat(Campaign.run(217_272, 1, 1, done -> {}).failures()).isEmpty();
     }
 
-    /** In this seed, a holder cancels under its name a waiting query that does not carry it. */
+    /** A holder cancels under its name a waiting query that does not carry it. {@link EveryQueryEnds} allows that 40 s. */
     @Test
     @KnownBug("NEW2497")
     void aNamedCancelOfAQueryWithNoNameIsSettledInTime() {
-        assertThat(Campaign.run(2_006_710, 1, 1, done -> {}).failures()).isEmpty();
+        Regions regions = new Regions();
+        String full = regions.admit(regions.pinned(Regions.NA, "na1", 320));
+        Query waiting = regions.pinned(Regions.NA, "na1", 10).withMaxWaitS(20).withLeaseS(74);
+        regions.ask(waiting.id(), new Request.Submit(waiting, 1000));
+        Request cancel = new Request.Cancel(waiting.id(), "job");
+        regions.ask(waiting.id(), cancel);
+        regions.stage.runFor(15);
+        regions.complete(full);
+        regions.stage.runFor(25);
+
+        assertThat(regions.ask(waiting.id(), cancel)).isInstanceOf(Answer.Recorded.class);
     }
 
     /** In this seed, a replacement waits, and the plan of its hold counts the old query's release twice. */
