@@ -27,7 +27,8 @@ class LastReleasesGossipTest {
 
     @Test
     void itsLoansAreReadAndItsHoldsAreSkipped() {
-        Message.Gossip sent = (Message.Gossip) Binary.decode(Base64.getMimeDecoder().decode(WITH_HOLDS), Message.class);
+        Message.Gossip sent =
+                (Message.Gossip) Binary.decode(Base64.getMimeDecoder().decode(WITH_HOLDS), Message.class);
 
         assertThat(WholeGossip.canComplete(sent, null)).isTrue();
         Message.Gossip heard = WholeGossip.complete(sent, null);

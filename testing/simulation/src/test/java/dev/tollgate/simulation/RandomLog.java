@@ -119,7 +119,15 @@ final class RandomLog {
         Amendment amendment = new Amendment(estate.charter(), List.of(), books.raises());
         List<TermRequest.Pin> pins = List.of(new TermRequest.Pin(resource, 1000, books.clockMs() + 200_000));
         TermRequest term = new TermRequest(
-                1, ++stamp, random.nextInt(2), estate.charter().version(), books.clockMs(), pins, dateMs, List.of(), Map.of(),
+                1,
+                ++stamp,
+                random.nextInt(2),
+                estate.charter().version(),
+                books.clockMs(),
+                pins,
+                dateMs,
+                List.of(),
+                Map.of(),
                 estate.has(Capability.SPARSE_GOSSIP) && oneIn(2));
         Assignment move = new Assignment(false, List.of(pick(SITES)), List.of(pick(TENANTS)), null, null);
         Entry nothing = new Entry.Barrier();
@@ -208,7 +216,9 @@ final class RandomLog {
                         .map(name -> new Site(name, "r" + name, 1, 60 + 40 * random.nextInt(4)))
                         .toList(),
                 List.of(new Link("a", "b", 10, 0.02, 5), new Link("b", "c", 10, 0.02, 5)),
-                TENANTS.stream().map(tenant -> withNewerLimits(limits(tenant), level)).toList());
+                TENANTS.stream()
+                        .map(tenant -> withNewerLimits(limits(tenant), level))
+                        .toList());
     }
 
     private TenantLimit limits(String tenant) {

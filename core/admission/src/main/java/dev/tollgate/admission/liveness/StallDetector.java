@@ -1,7 +1,5 @@
 package dev.tollgate.admission.liveness;
 
-import java.util.Deque;
-import java.util.ArrayDeque;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -9,6 +7,8 @@ import dev.tollgate.admission.state.Silences;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Decision;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
 

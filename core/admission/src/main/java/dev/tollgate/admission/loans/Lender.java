@@ -2,7 +2,6 @@ package dev.tollgate.admission.loans;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Overdraft;
@@ -10,6 +9,7 @@ import dev.tollgate.admission.state.Peers;
 import dev.tollgate.admission.state.Receipts;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Custody;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Resource;

@@ -1,10 +1,10 @@
 package dev.tollgate.admission.state;
 
 import dev.tollgate.admission.Message;
+import dev.tollgate.admission.WholeGossip;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import dev.tollgate.admission.WholeGossip;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader has heard from another cell, and when it next writes to it. */
@@ -53,8 +53,7 @@ public final class Peer {
 
     /** False if a later message has already been heard, or if this one builds on one that has not. */
     public boolean isNews(Message.Gossip gossip) {
-        return (latest == null || gossip.name().follows(latest.name()))
-                && WholeGossip.canComplete(gossip, latest);
+        return (latest == null || gossip.name().follows(latest.name())) && WholeGossip.canComplete(gossip, latest);
     }
 
     public Message.@Nullable Sent receipt() {

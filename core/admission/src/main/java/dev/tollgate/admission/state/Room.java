@@ -3,14 +3,14 @@ package dev.tollgate.admission.state;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Tenant;
-import dev.tollgate.model.Guarantees;
 import dev.tollgate.placement.AvailableCapacity;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 

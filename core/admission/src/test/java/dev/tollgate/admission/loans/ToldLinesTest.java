@@ -84,7 +84,8 @@ class ToldLinesTest {
 
     private Message.Gossip gossip(long epoch, long[] column, int[] lines, Long since, Message.Sent receipt) {
         Message.Offer offer = new Message.Offer(column, column, column, null, null, null, null, column, null, lines);
-        Message.Demand demand = new Message.Demand(new long[0], new long[0], new boolean[0], null, null, null, null, null);
+        Message.Demand demand =
+                new Message.Demand(new long[0], new long[0], new boolean[0], null, null, null, null, null);
         return new Message.Gossip(
                 0,
                 epoch,

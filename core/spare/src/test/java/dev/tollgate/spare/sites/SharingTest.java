@@ -51,8 +51,8 @@ class SharingTest {
         world.hold("second", "y", 2, 0, Map.of("b", CORES));
         world.run(2 * SECOND);
         SpeedDesk second = world.desks.get("y");
-        Runnable secondKeepsItsShare = () ->
-                second.watch("second", world.now, seen -> assertThat(seen.speed()).isEqualTo(0.75));
+        Runnable secondKeepsItsShare = () -> second.watch(
+                "second", world.now, seen -> assertThat(seen.speed()).isEqualTo(0.75));
 
         // Once at each tick of a round, since the order of the two nodes' claims matters.
         for (int turn = 0; turn < 5; turn++) {

@@ -56,7 +56,8 @@ class PreemptionSimulationTest {
                                         one.rank(),
                                         one.floor(),
                                         one.needs(),
-                                        one.usable(), one.awaitsOffers(),
+                                        one.usable(),
+                                        one.awaitsOffers(),
                                         change.apply(one.rigid())))
                         .toList();
                 return new Claims(all.sentAt(), changed, all.watched(), all.ended());

@@ -63,8 +63,8 @@ final class Regions {
 
     static Regions atLevel(int featureLevel, Class<?> checker, TenantLimit... tenants) {
         Topology plain = ThreeContinents.TOPOLOGY;
-        return new Regions(new Stage(
-                new Topology(plain.sites(), plain.links(), List.of(tenants)), 3, 1, checker, featureLevel));
+        return new Regions(
+                new Stage(new Topology(plain.sites(), plain.links(), List.of(tenants)), 3, 1, checker, featureLevel));
     }
 
     static TenantLimit withDailyBudget(String tenant, double usd) {

@@ -2,12 +2,12 @@ package dev.tollgate.simulation.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.model.Query;
-import dev.tollgate.admission.Request;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.model.Query;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.Invariant;
 import dev.tollgate.testing.KnownBug;

@@ -45,7 +45,8 @@ class SparseGossipTest {
                 : named("finance").maxRunning(1).build();
         Regions regions = new Regions(finance, TAX);
         regions.move(NA, List.of(), List.of("finance"), null);
-        String held = regions.admit(regions.pinned(EU, "eu0", 90).withTenant("tax").withMaxWaitS(5));
+        String held =
+                regions.admit(regions.pinned(EU, "eu0", 90).withTenant("tax").withMaxWaitS(5));
         regions.cutOff(EU);
         regions.complete(held);
         regions.stage.runFor(10);

@@ -5,14 +5,13 @@ import static dev.tollgate.simulation.faults.Regions.EU;
 import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Lineage;
 import dev.tollgate.ledger.LogProgress;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Tampering;
@@ -26,7 +25,7 @@ import java.util.function.IntPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A cell that gossip of release 0.3.0 has stopped serves again if, and only if, its log is whole. */
 class StoppedCellTest {
