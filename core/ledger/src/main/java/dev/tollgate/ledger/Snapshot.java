@@ -139,17 +139,38 @@ public record Snapshot(
                     ? null
                     : new Run(run.tenant().intern(), run.value(), run.cores(), run.expectedS(), run.fromMs());
             return new HeldLease(
-                    id, claims, lengthMs, deadlineMs, pinnedMs, onShare, resumption, someShares, transfer, shared, runLimitMs);
+                    id,
+                    claims,
+                    lengthMs,
+                    deadlineMs,
+                    pinnedMs,
+                    onShare,
+                    resumption,
+                    someShares,
+                    transfer,
+                    shared,
+                    runLimitMs);
         }
 
         /** On all its standing shares, or on none. */
         public HeldLease resting(boolean onAll) {
-            return new HeldLease(id, claims, lengthMs, deadlineMs, pinnedMs, onAll, resumption, null, transfer, run, runLimitMs);
+            return new HeldLease(
+                    id, claims, lengthMs, deadlineMs, pinnedMs, onAll, resumption, null, transfer, run, runLimitMs);
         }
 
         public HeldLease until(long laterMs) {
             return new HeldLease(
-                    id, claims, lengthMs, laterMs, pinnedMs, onShare, resumption, someShares, transfer, run, runLimitMs);
+                    id,
+                    claims,
+                    lengthMs,
+                    laterMs,
+                    pinnedMs,
+                    onShare,
+                    resumption,
+                    someShares,
+                    transfer,
+                    run,
+                    runLimitMs);
         }
 
         HeldLease pinnedToItsDeadline() {

@@ -148,10 +148,14 @@ class StoredClustersIT {
     private void awaitSegments(LocalCluster cluster) throws IOException, InterruptedException {
         for (Node node : cluster.nodes().serving()) {
             if (node.role().equals("replica") && CELLS.contains(node.cell())) {
-                HttpRequest metrics = HttpRequest.newBuilder(URI.create(node.url() + "/metrics")).build();
+                HttpRequest metrics = HttpRequest.newBuilder(URI.create(node.url() + "/metrics"))
+                        .build();
                 assertThat(Poll.until(Duration.ofMinutes(1), () -> {
-                            String text = http.sendAsync(metrics, HttpResponse.BodyHandlers.ofString()).join().body();
-                            return text.contains("history_unmigrated_events 0.0") && !text.contains("history_segments 0.0");
+                            String text = http.sendAsync(metrics, HttpResponse.BodyHandlers.ofString())
+                                    .join()
+                                    .body();
+                            return text.contains("history_unmigrated_events 0.0")
+                                    && !text.contains("history_segments 0.0");
                         }))
                         .as("%s has its history in segments", node.name())
                         .isTrue();

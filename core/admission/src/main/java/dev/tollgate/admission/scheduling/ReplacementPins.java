@@ -10,7 +10,6 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Snapshot.HeldLease;
-import dev.tollgate.model.Capability;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;

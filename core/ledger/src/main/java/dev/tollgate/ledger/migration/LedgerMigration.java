@@ -77,7 +77,9 @@ public final class LedgerMigration implements OldLog {
 
     /** Null if the snapshot needs none. */
     public static @Nullable LedgerMigration of(Snapshot stored, Log log) {
-        return Capability.SHARES_BY_LINE.isIn(stored.charter().featureLevel()) ? null : new LedgerMigration(stored, log);
+        return Capability.SHARES_BY_LINE.isIn(stored.charter().featureLevel())
+                ? null
+                : new LedgerMigration(stored, log);
     }
 
     /** If so, a snapshot would lose them, and the replica must keep the checkpoint and the log since. */

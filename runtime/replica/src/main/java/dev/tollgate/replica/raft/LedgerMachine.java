@@ -9,8 +9,8 @@ import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.OldLog;
 import dev.tollgate.ledger.RecoveredRaises;
 import dev.tollgate.ledger.Snapshot;
-import dev.tollgate.model.Capability;
 import dev.tollgate.ledger.migration.LedgerMigration;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replica.activity.Activity;
@@ -132,7 +132,8 @@ final class LedgerMachine extends BaseStateMachine {
         Snapshot snapshot = from == null ? founding : from.ledger();
         Position position = from == null ? Position.NONE : from.position();
         migration = LedgerMigration.of(snapshot, new LogAhead(log, position));
-        DiskHistory history = new DiskHistory(data.scratch().resolve("history"), from, tuning.historySegmentBytes(), listener::failed);
+        DiskHistory history = new DiskHistory(
+                data.scratch().resolve("history"), from, tuning.historySegmentBytes(), listener::failed);
         CheckpointSchedule schedule = new CheckpointSchedule(tuning);
         if (from != null) {
             storage.saved(from.position());
@@ -418,7 +419,11 @@ final class LedgerMachine extends BaseStateMachine {
         Position applied = RaftMessages.position(getLastAppliedTermIndex());
         return packs || state.history.hasSegments()
                 ? new LogStanding(
-                        owner(), clusterId, new StampedPosition(applied, terms.stampOf(applied.term())), archived, state.trail.agreedSeq())
+                        owner(),
+                        clusterId,
+                        new StampedPosition(applied, terms.stampOf(applied.term())),
+                        archived,
+                        state.trail.agreedSeq())
                 : null;
     }
 
