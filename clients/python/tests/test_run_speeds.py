@@ -86,6 +86,12 @@ def test_a_commands_daemon_is_paused_and_resumed_with_the_speed(run: Run, node: 
     until(lambda: not is_paused(daemon))
 
 
+def test_a_daemon_without_the_mark_is_paused(run: Run, node: Node) -> None:
+    run.words[:0] = ["bash", "-ec", 'ulimit -x 65536; exec "$@"', "caller"]
+    _, daemon = start_paused(run, node)
+    assert is_paused(daemon)
+
+
 @pytest.mark.parametrize(("sent", "handled"), [(signal.SIGTERM, "TERM"), (signal.SIGKILL, "HUP|TERM")])
 def test_a_paused_command_can_tidy_up_when_run_is_ended(run: Run, node: Node, sent: int, handled: str) -> None:
     """The kernel itself sends SIGHUP to a process group that is orphaned while a member is paused.

@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
@@ -162,6 +163,48 @@ class DriverTest {
             }
         }
         assertThat(notes).noneMatch(note -> note instanceof Note.Start || note instanceof Note.Pace);
+    }
+
+    /** Each worker drops its connection at the first speed that it is told, as if that had been lost with it. */
+    @Test
+    void aWorkerThatRejoinsIsToldItsSpeedAgain() throws Exception {
+        Placement onSpare = new Placement(
+                Chain.PLACEMENT.parts(),
+                new Placement.Reserved(Map.of(), Map.of()),
+                0,
+                0,
+                new Placement.Deadline(1000, 1, 0.3));
+        List<CompletableFuture<Double>> toldAgain = new ArrayList<>();
+        try (EventLoops loops = new EventLoops()) {
+            List<ClusterFile.Node> flaky = new ArrayList<>();
+            for (String site : SITES) {
+                int port = Ports.free();
+                AtomicBoolean dropped = new AtomicBoolean();
+                CompletableFuture<Double> told = new CompletableFuture<>();
+                toldAgain.add(told);
+                new Mesh<Note>(loops, null, Note.class, (note, from) -> {
+                            if (!(note instanceof Note.Pace pace)) {
+                                from.send(new Note.Heartbeat(0, 10_000, 1L, true));
+                            } else if (dropped.getAndSet(true)) {
+                                told.complete(pace.speed());
+                            } else {
+                                from.close();
+                            }
+                        })
+                        .listen(Address.parse("127.0.0.1:" + port));
+                flaky.add(new ClusterFile.Node(site, "worker", site, "", 0, "http://127.0.0.1:" + (port - 1), ""));
+            }
+            try (Driver own = new Driver(new Floor(flaky, 1000, null, null), 0)) {
+                var unused = own.run(
+                        Chain.query(4, 0.3, 0.3),
+                        new Grant(onSpare, 0, () -> Duration.ofMinutes(5), () -> null, speed -> speed.accept(0.5)));
+
+                assertThat(toldAgain)
+                        .allSatisfy(told -> assertThat(told)
+                                .succeedsWithin(Duration.ofSeconds(30))
+                                .isEqualTo(0.5));
+            }
+        }
     }
 
     @ParameterizedTest

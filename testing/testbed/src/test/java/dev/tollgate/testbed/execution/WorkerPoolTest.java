@@ -3,6 +3,7 @@ package dev.tollgate.testbed.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.deploy.ClusterFile;
+import dev.tollgate.model.Placement;
 import dev.tollgate.ports.Ports;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.EventLoops;
@@ -10,6 +11,7 @@ import dev.tollgate.transport.Mesh;
 import dev.tollgate.worker.Note;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Consumer;
@@ -49,6 +51,14 @@ class WorkerPoolTest {
             pool.freestAt("a").bookedMillicores += 2000;
 
             assertThat(pool.freestAt("a").name).isEqualTo("has1000");
+
+            Placement.Part part = new Placement.Part(0, 1, "a", List.of("a"), List.of("a"));
+            Placement onSpare = new Placement(
+                    List.of(part), new Placement.Reserved(Map.of(), Map.of()), 0, 0, new Placement.Deadline(9, 1, 1));
+            WorkAssignment spread = new WorkAssignment(Chain.query(0.5, 1, 1), onSpare, pool, 1);
+            spread.deal(part);
+
+            assertThat(spread.hands()).extracting(worker -> worker.name).containsExactly("has1000");
         }
     }
 }
