@@ -18,6 +18,7 @@ record Safety(Trial trial) {
         Analyst analyst = trial.placed(settings);
         new SameResults(trial, analyst).run();
         new UnplannedReads(trial, analyst).run();
+        new Copies(trial).run(analyst);
         new Refusals(trial, analyst).run();
 
         try (AutoCloseable frozen = trial.estate.freezeRelay("iad")) {
@@ -37,7 +38,9 @@ record Safety(Trial trial) {
     }
 
     static void checkScratchEmptiedBy(Trial trial, Runnable end) throws Exception {
-        trial.checks.that(scratch(trial).size() > 1, "no files are in use, so their removal cannot be checked");
+        trial.checks.that(
+                scratch(trial).size() > 1,
+                "files are not in use at two sites, so their removal cannot be checked: " + scratch(trial));
         end.run();
         try {
             Processes.await("the scratch folders to empty", () -> scratch(trial).isEmpty());
