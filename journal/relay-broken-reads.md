@@ -29,3 +29,17 @@ In Spark's overload runs, 2 of 3,820 statements failed on a broken fetch with no
 | The cluster does not confirm the lease in time, or the file changes. | These stay. |
 
 Silence on a link only pauses a read. A relay now logs why it breaks one off.
+
+## How many reads to remember
+
+A relay knows a resumed read by the read that it repeats, and kept a query's last 16. Spark reads 24 ranges ahead for each input. When their connections broke, each resume pushed out the read that the next one needed, so all were charged twice: 1.9 times the bytes, against a margin of 1.25.
+
+| option | why not |
+| --- | --- |
+| A larger number for each query | A reader can always read further ahead, and 2,048 for each of thousands of queries is gigabytes. |
+| Charge them to the memory for leases | A busy query would get its tenant 429s. |
+| Only one list for the whole relay | A busy tenant could push out all of a quiet one's reads. |
+
+**Chosen.** A query keeps all its open reads, which the relay's slots bound, and its last 16 ended ones. `EndedReads` keeps the latest ended reads of all queries in a 32nd of the heap, which is 87,000 for 1 GiB. What is free is still one allowance in all.
+
+`AllowanceAfterFaultsTest.theRestOfFortyRangesThatWereReadAheadFitsTheirAllowance` gets 402 with 16.

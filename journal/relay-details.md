@@ -16,7 +16,7 @@ as in an Iceberg or Delta table, or Spark's scratch folder. You may still add fi
 Other bytes never satisfy a file's ETag, even if they have its time and size:
 
 - If the placement reads the input from one site, the ETag names that site's copy, and no other copy satisfies it. It also changes with the file's owner or mode.
-- If it reads from several, or you send `Tollgate-Digest: sha-256`, the ETag ends with the SHA-256 of the contents. A request with it in `If-Match` is served by a copy that has those bytes, or gets 412.
+- If it reads from several, the ETag ends with the SHA-256 of the contents. A request with it in `If-Match` is served by a copy that has those bytes, or gets 412.
 
 A relay reads each version once to compute its digest. If that takes over 20 s, it answers 503 and goes on computing.
 

@@ -29,7 +29,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
@@ -165,7 +164,7 @@ class DriverTest {
         assertThat(notes).noneMatch(note -> note instanceof Note.Start || note instanceof Note.Pace);
     }
 
-    /** Each worker drops its connection at the first speed that it is told, as if that had been lost with it. */
+    /** The workers listen anew as the same processes, so any speed that was on its way is lost. */
     @Test
     void aWorkerThatRejoinsIsToldItsSpeedAgain() throws Exception {
         Placement onSpare = new Placement(
@@ -174,37 +173,42 @@ class DriverTest {
                 0,
                 0,
                 new Placement.Deadline(1000, 1, 0.3));
-        List<CompletableFuture<Double>> toldAgain = new ArrayList<>();
-        try (EventLoops loops = new EventLoops()) {
-            List<ClusterFile.Node> flaky = new ArrayList<>();
-            for (String site : SITES) {
-                int port = Ports.free();
-                AtomicBoolean dropped = new AtomicBoolean();
-                CompletableFuture<Double> told = new CompletableFuture<>();
-                toldAgain.add(told);
-                new Mesh<Note>(loops, null, Note.class, (note, from) -> {
-                            if (!(note instanceof Note.Pace pace)) {
-                                from.send(new Note.Heartbeat(0, 10_000, 1L, true));
-                            } else if (dropped.getAndSet(true)) {
-                                told.complete(pace.speed());
-                            } else {
-                                from.close();
-                            }
-                        })
-                        .listen(Address.parse("127.0.0.1:" + port));
-                flaky.add(new ClusterFile.Node(site, "worker", site, "", 0, "http://127.0.0.1:" + (port - 1), ""));
-            }
-            try (Driver own = new Driver(new Floor(flaky, 1000, null, null), 0)) {
+        List<Integer> ports = SITES.stream().map(site -> Ports.free()).toList();
+        List<ClusterFile.Node> mocks = IntStream.range(0, SITES.size())
+                .mapToObj(at -> new ClusterFile.Node(
+                        SITES.get(at), "worker", SITES.get(at), "", 0, "http://127.0.0.1:" + (ports.get(at) - 1), ""))
+                .toList();
+        EventLoops first = new EventLoops();
+        CompletableFuture<Void> told = listenForSpeed(first, ports, 0.5);
+        try (Driver own = new Driver(new Floor(mocks, 1000, null, null), 0);
+                EventLoops second = new EventLoops()) {
+            try (first) {
                 var unused = own.run(
                         Chain.query(4, 0.3, 0.3),
                         new Grant(onSpare, 0, () -> Duration.ofMinutes(5), () -> null, speed -> speed.accept(0.5)));
-
-                assertThat(toldAgain)
-                        .allSatisfy(told -> assertThat(told)
-                                .succeedsWithin(Duration.ofSeconds(30))
-                                .isEqualTo(0.5));
+                assertThat(told).succeedsWithin(Duration.ofSeconds(30));
             }
+
+            assertThat(listenForSpeed(second, ports, 0.5)).succeedsWithin(Duration.ofSeconds(30));
         }
+    }
+
+    /** Completes once the worker at each port has been told that speed. */
+    private static CompletableFuture<Void> listenForSpeed(EventLoops loops, List<Integer> ports, double speed)
+            throws IOException {
+        List<CompletableFuture<?>> all = new ArrayList<>();
+        for (int port : ports) {
+            CompletableFuture<Note> told = new CompletableFuture<>();
+            all.add(told);
+            new Mesh<Note>(loops, null, Note.class, (note, from) -> {
+                        from.send(new Note.Heartbeat(0, 10_000, 1L, true));
+                        if (note instanceof Note.Pace pace && pace.speed() == speed) {
+                            told.complete(note);
+                        }
+                    })
+                    .listen(Address.parse("127.0.0.1:" + port));
+        }
+        return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new));
     }
 
     @ParameterizedTest
