@@ -6,20 +6,23 @@ import dev.tollgate.audit.AuditReport;
 import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.client.Trust;
 import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.deploy.Folders;
 import dev.tollgate.model.Exchange;
+import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.testbed.load.LiveHistory;
 import io.vertx.core.Vertx;
 import io.vertx.core.VertxOptions;
 import io.vertx.core.http.HttpClientOptions;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
-import io.vertx.core.net.PemTrustOptions;
+import io.vertx.core.net.TrustOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -106,7 +109,11 @@ final class Rounds {
         HttpClientOptions options = new HttpClientOptions();
         Path authority = venue.client().authority();
         if (authority != null) {
-            options.setTrustOptions(new PemTrustOptions().addCertPath(authority.toString()));
+            try {
+                options.setTrustOptions(TrustOptions.wrap(Trust.read(authority).manager()));
+            } catch (IOException | GeneralSecurityException unusable) {
+                throw new InvalidInputException("ca", authority + " cannot be used: " + unusable.getMessage());
+            }
         }
         RequestOptions request =
                 new RequestOptions().setAbsoluteURI(node.toString()).putHeader("Content-Type", "application/json");
