@@ -15,8 +15,8 @@ class RestoreAmendmentTest {
             List.of(new Site("a", "r", 1, 8)),
             List.of(),
             TENANTS.stream().map(name -> new TenantLimit(name, 1.0, null, null)).toList()));
-    private static final ClusterConfig TWO_CELLS = ClusterConfig.found(
-            new Topology(List.of(new Site("a", "a", 1, 8), new Site("b", "b", 1, 8)), List.of()));
+    private static final ClusterConfig TWO_CELLS =
+            ClusterConfig.found(new Topology(List.of(new Site("a", "a", 1, 8), new Site("b", "b", 1, 8)), List.of()));
 
     @Test
     void theOnlyCellsHeirTakesAllItsQuotasButNoneOfItsIds() {

@@ -55,7 +55,10 @@ final class ExposedFolders {
                         "does not say who may read " + folder.name()
                                 + ". Give it tenants: [NAME, ...], or tenants: [\"*\"] for all. If release 0.4.0 wrote this file, run configure again.");
             }
-            if (!folder.liesInABucket() && !folder.neverChangesInPlace() && !Writers.canBeAsked() && Platform.isLinux()) {
+            if (!folder.liesInABucket()
+                    && !folder.neverChangesInPlace()
+                    && !Writers.canBeAsked()
+                    && Platform.isLinux()) {
                 throw new InvalidInputException(
                         "relay.folders", "has " + folder.name() + ", which is not immutable. " + Writers.NO_LIBRARY);
             }

@@ -27,7 +27,6 @@ final class Permit {
     /** Null unless tenants have weights. */
     volatile @Nullable List<Weight> weights;
 
-
     final Traffic traffic;
     final Slots.Owner owner;
     private final RecentReads recent;
@@ -84,7 +83,10 @@ final class Permit {
             long usedBytes = Math.max(0, traffic.chargedBytes() - recent.excusable(file, range, allowedBytes));
             stops.add(new ReadRoute.Stop(site, null, 0, new ReadRoute.Allowance(allowedBytes, usedBytes)));
             opening.incrementAndGet();
-            return ReadRoute.of(id, tenant, stops).ranked(rank).weighted(weights).tallied(traffic.tally(recent.anyResumed()));
+            return ReadRoute.of(id, tenant, stops)
+                    .ranked(rank)
+                    .weighted(weights)
+                    .tallied(traffic.tally(recent.anyResumed()));
         }
 
         /** Charges what the read does not repeat. Call the result at its end, with the bytes that it did not send. */

@@ -37,7 +37,8 @@ final class Permits {
             Query query, Placement placement, double rank, Lease.@Nullable Line line, Map<String, Double> prices) {
         Traffic traffic = trafficOf(query.id());
         Permit.Bill bill = new Permit.Bill(line, line == null ? traffic.line : keptLonger(line.first()).line);
-        Permit permit = new Permit(query, placement, rank, site, scale, traffic, new RecentReads(endedReads), bill, prices);
+        Permit permit =
+                new Permit(query, placement, rank, site, scale, traffic, new RecentReads(endedReads), bill, prices);
         long bytes = permit.heapBytes();
         if (heapBytesByTenant.getOrDefault(permit.tenant, 0L) + bytes > freeHeapBytes) {
             throw new ReadRefusal(429, "This relay follows too many of this tenant's queries. Complete some.");

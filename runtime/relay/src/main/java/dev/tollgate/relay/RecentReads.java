@@ -77,10 +77,8 @@ final class RecentReads {
     /** How many bytes of such a request may be free, before its version is known. A reader could resume without end, so only {@code mostBytes} are in all. */
     synchronized long excusable(String file, @Nullable String range, long mostBytes) {
         LongFunction<@Nullable ByteRange> wanted = ByteRange.parse(range);
-        long repeated = readsOf(file)
-                .mapToLong(read -> read.repeatedBy(wanted))
-                .max()
-                .orElse(0);
+        long repeated =
+                readsOf(file).mapToLong(read -> read.repeatedBy(wanted)).max().orElse(0);
         anyResumed |= repeated > 0;
         return Math.min(repeated, mostBytes - excusedBytes);
     }

@@ -104,7 +104,12 @@ final class Topologies {
                 Resource resource = estate.resource(estate.resourceIndex(name));
                 if (resource.kind() == Resource.Kind.LINK) {
                     rates.learn(
-                            name, new LinkRates.Rate(view.version(), bytesPerS(resource.capacity(), scale), amender, resource.rttMs() / 1000));
+                            name,
+                            new LinkRates.Rate(
+                                    view.version(),
+                                    bytesPerS(resource.capacity(), scale),
+                                    amender,
+                                    resource.rttMs() / 1000));
                 }
             }
         }

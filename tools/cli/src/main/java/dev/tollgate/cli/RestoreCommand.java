@@ -58,9 +58,8 @@ final class RestoreCommand extends ClientCommand {
     @Option(
             names = "--leases-end-in",
             paramLabel = "S",
-            description =
-                    "Your word that no query of this cell runs for longer than this from now. What the cell owned"
-                            + " waits so long. Default: 86400, the longest lease.")
+            description = "Your word that no query of this cell runs for longer than this from now. What the cell owned"
+                    + " waits so long. Default: 86400, the longest lease.")
     @Nullable
     Integer leasesEndInS;
 

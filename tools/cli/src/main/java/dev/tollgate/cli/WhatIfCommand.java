@@ -149,7 +149,8 @@ final class WhatIfCommand implements Callable<Integer> {
                 Documents.read(topology, Topology.class), ReplayOptions.of(Policies.named(Policies.DEFAULT)));
         before = catalog == null ? before : withCatalog(before, catalog);
         if (Stream.of(edited, editedCatalog, maxWaitS, deadline).allMatch(Objects::isNull)
-                && Stream.of(servers, gbps, maxCores, maxGbps, maxRunning, weights).allMatch(Map::isEmpty)
+                && Stream.of(servers, gbps, maxCores, maxGbps, maxRunning, weights)
+                        .allMatch(Map::isEmpty)
                 && copies.isEmpty()) {
             throw new InvalidInputException("", "Nothing is changed. Give an edit, such as --servers SITE=N.");
         }

@@ -36,13 +36,7 @@ final class Seating {
             int basePort,
             List<Seat> before) {
         Seating seating = new Seating(hosts, basePort);
-        List<Member> members = Member.of(
-                        config,
-                        replicaSites,
-                        site -> AGENTS_PER_SITE,
-                        workers,
-                        relays)
-                .stream()
+        List<Member> members = Member.of(config, replicaSites, site -> AGENTS_PER_SITE, workers, relays).stream()
                 .filter(member -> !added.fenced(member))
                 .filter(member ->
                         member.replica() || !hosts.at(member.site()).isEmpty()) // Only a retired site has none.

@@ -7,8 +7,8 @@ import dev.tollgate.relay.link.LinkRates;
 import dev.tollgate.relay.link.SpareScheduler;
 import io.vertx.core.Context;
 import java.util.HashMap;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Runs one link's {@link SpareScheduler} on the clock, for the reads of every event loop. */

@@ -20,7 +20,10 @@ public final class LinkRates {
      * @param roundTripS as the topology states it. A relay of 0.5.0 neither sends it nor passes it on.
      */
     public record Rate(
-            long version, double bytesPerS, @Nullable Integer amender, @Nullable Double roundTripS) {
+            long version,
+            double bytesPerS,
+            @Nullable Integer amender,
+            @Nullable Double roundTripS) {
         private static final Comparator<Rate> BY_AGE = Comparator.<Rate>comparingInt(
                         rate -> Math.max(rate.author(), Objects.requireNonNullElse(rate.amender, 0)))
                 .thenComparingInt(Rate::author)
@@ -76,7 +79,10 @@ public final class LinkRates {
     }
 
     public void learn(String link, Rate rate) {
-        byLink.merge(link, rate, (known, told) -> told.supersedes(known) ? told.completedBy(known) : known.completedBy(told));
+        byLink.merge(
+                link,
+                rate,
+                (known, told) -> told.supersedes(known) ? told.completedBy(known) : known.completedBy(told));
     }
 
     /** It is 0 until one is known. */

@@ -127,8 +127,8 @@ class DeployedWorkersTest {
         startCounted(kit);
 
         try (Driver driver = new Driver(Floor.in(kit, null), 0)) {
-            CompletableFuture<?> work =
-                    driver.run(Chain.query(10, 25, 1), Grant.atFullSpeed(Chain.PLACEMENT, () -> Duration.ofSeconds(60)));
+            CompletableFuture<?> work = driver.run(
+                    Chain.query(10, 25, 1), Grant.atFullSpeed(Chain.PLACEMENT, () -> Duration.ofSeconds(60)));
             letStreamsMove(driver);
             Files.writeString(kit.resolve("authority.key"), next.key());
             List<Seat> seats = seatWorkers(kit);
@@ -169,8 +169,8 @@ class DeployedWorkersTest {
     void aWorkerThatRestartsIsNotTakenForOneThatLostItsConnection(@TempDir Path kit) throws Exception {
         List<Path> files = startCounted(kit);
         try (Driver driver = new Driver(Floor.in(kit, null), 0)) {
-            CompletableFuture<?> work =
-                    driver.run(Chain.query(10, 600, 600), Grant.atFullSpeed(Chain.PLACEMENT, () -> Duration.ofHours(1)));
+            CompletableFuture<?> work = driver.run(
+                    Chain.query(10, 600, 600), Grant.atFullSpeed(Chain.PLACEMENT, () -> Duration.ofHours(1)));
             for (int index = 0; index < files.size(); index++) {
                 workers.get(index).close();
                 workers.set(index, Worker.start(files.get(index)));

@@ -19,7 +19,8 @@ class ExposedBucketsTest {
     @Test
     void aRelayGetsABucketsUrlAsGivenAndTheWholePathOfItsKeys() throws IOException {
         assertThat(read("path: '" + URL + "', credentials_file: keys").at("a"))
-                .containsExactly(new ExposedFolder("d", "a", URL, null, ExposedFolder.ALL_TENANTS, null, folder + "/keys"));
+                .containsExactly(
+                        new ExposedFolder("d", "a", URL, null, ExposedFolder.ALL_TENANTS, null, folder + "/keys"));
     }
 
     @Test
