@@ -59,6 +59,10 @@ final class Permit {
 
     /** One of the routes that an input, or its output, may take. */
     final class Route {
+        /** The greatest is the main route, at every start of the relay. */
+        static final Comparator<Route> BY_SHARE =
+                Comparator.<Route>comparingDouble(route -> route.share).thenComparing(Route::origin);
+
         private final List<Link> links;
         private final double share;
         private final AtomicInteger opening = new AtomicInteger();
@@ -206,7 +210,7 @@ final class Permit {
                             + input + " to " + site + ". Read it at a site that the placement names.");
         }
         Route behind = Collections.min(all, Comparator.comparingDouble(Route::lead));
-        Route main = Collections.max(all, Comparator.comparingDouble(route -> route.share));
+        Route main = Collections.max(all, Route.BY_SHARE);
         List<Route> chosen = new ArrayList<>(behind.equals(main) ? List.of(main) : List.of(behind, main));
         for (Route route : all) {
             if (chosen.stream().noneMatch(other -> other.origin().equals(route.origin()))) {

@@ -6,7 +6,10 @@ import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRefusal;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
+import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -18,34 +21,55 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
     /** About what a request and its answer's headers put on a link, besides the reader's own text. */
     private static final int REQUEST_BYTES = 256;
 
+    /** Copies can differ, so a reader that names no version is kept to one, or its ranges could come from two. */
+    Future<Content> open(List<Permit.Route> routes, PinnedVersions versions, UUID file) {
+        if (routes.stream().map(Permit.Route::origin).distinct().count() == 1) {
+            return open(routes, Read::ofOneCopy);
+        }
+        if (request.headers().contains("If-Match") && !"*".equals(request.getHeader("If-Match"))) {
+            return open(routes, read -> read);
+        }
+        String main = Collections.max(routes, Permit.Route.BY_SHARE).origin();
+        List<Permit.Route> toMain =
+                routes.stream().filter(route -> route.origin().equals(main)).toList();
+        if (request.headers().contains("If-Unmodified-Since")) {
+            return open(toMain, read -> read); // An If-Match would take that condition's place.
+        }
+        String pinned = versions.etagOf(file);
+        if (pinned != null) {
+            return open(routes, read -> read.matching(pinned));
+        }
+        return open(toMain, Read::ofItsVersion).compose(head -> {
+            head.body().close();
+            String etag = head.isData() ? head.headers().get("ETag") : null;
+            if (etag == null) {
+                return open(toMain, read -> read); // It tells why not, which the answer to a HEAD does not.
+            }
+            String first = versions.pin(file, etag);
+            return open(routes, read -> read.matching(first));
+        });
+    }
+
     /** Takes the first of the routes whose links have allowance for it, and whose copy has the version that it asks for. */
-    Future<Content> open(List<Permit.Route> routes) {
-        return open(routes, routes.stream().map(Permit.Route::origin).distinct().count() > 1);
-    }
-
-    private Future<Content> open(List<Permit.Route> routes, boolean severalCopies) {
+    private Future<Content> open(List<Permit.Route> routes, UnaryOperator<Read> form) {
         Permit.Route first = routes.get(0);
-        return Future.succeededFuture()
-                .compose(nothing -> open(first, severalCopies))
-                .compose(content -> {
-                    List<Permit.Route> others = routes.stream()
-                            .skip(1)
-                            .filter(route -> content.status() == ReadRefusal.BEYOND_ALLOWANCE
-                                    || (content.status() == 412
-                                            && !route.origin().equals(first.origin())))
-                            .toList();
-                    if (others.isEmpty()) {
-                        return Future.succeededFuture(content);
-                    }
-                    content.body().close();
-                    return open(others, severalCopies);
-                });
+        return Future.succeededFuture().compose(nothing -> open(first, form)).compose(content -> {
+            List<Permit.Route> others = routes.stream()
+                    .skip(1)
+                    .filter(route -> content.status() == ReadRefusal.BEYOND_ALLOWANCE
+                            || (content.status() == 412 && !route.origin().equals(first.origin())))
+                    .toList();
+            if (others.isEmpty()) {
+                return Future.succeededFuture(content);
+            }
+            content.body().close();
+            return open(others, form);
+        });
     }
 
-    /** The reader's next request may reach another copy, so with several it needs an ETag that they can share. */
-    private Future<Content> open(Permit.Route route, boolean severalCopies) {
+    private Future<Content> open(Permit.Route route, UnaryOperator<Read> form) {
         Read asked = Read.of(request, route.open(path, request.getHeader("Range")), path);
-        Read read = severalCopies ? asked : asked.ofOneCopy();
+        Read read = form.apply(asked);
         return Future.succeededFuture()
                 .compose(nothing -> {
                     route.charge(REQUEST_BYTES

@@ -37,6 +37,7 @@ final class ReadEndpoints {
     private final Forwarder forwarder;
     private final ExposedFiles files;
     private final LinkMetrics metrics;
+    private final PinnedVersions versions = new PinnedVersions();
     private final Pauses pauses = new Pauses(Monotonic.millis());
 
     ReadEndpoints(Vertx vertx, LeaseWatches leases, Forwarder forwarder, ExposedFiles files, LinkMetrics metrics) {
@@ -113,7 +114,9 @@ final class ReadEndpoints {
                     pump.faulted().onSuccess(fault -> held.permit().traffic.countFault());
                     held.watch().guard(pump);
                     if (!pump.over().isComplete()) {
-                        pump.send(new PermittedRead(forwarder, request, file.group("path"), pump.over()).open(routes));
+                        String path = file.group("path");
+                        pump.send(new PermittedRead(forwarder, request, path, pump.over())
+                                .open(routes, versions, PinnedVersions.keyOf(held.permit().id, input, path)));
                     }
                     return pump;
                 })

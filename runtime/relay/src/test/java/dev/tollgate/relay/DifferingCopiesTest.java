@@ -73,6 +73,36 @@ class DifferingCopiesTest {
     }
 
     @Test
+    void rangesThatNameNoVersionComeFromOneAlsoAfterARestart(@TempDir Path own) throws Exception {
+        try (ThreeRelays relays =
+                new ThreeRelays(own, List.of(copy(own, "a", "AAAAAAAA"), copy(own, "b", "BBBBBBBB")), 64)) {
+            relays.admit("both", FAST_KBPS, 60, "ac", "bc");
+            StringBuilder file = new StringBuilder();
+            for (int at = 0; at < 8; at++) {
+                if (at == 5) {
+                    relays.restart("c");
+                }
+                byte[] range = relays.get("c", "both/inputs/0/files/d/sum", "Range", "bytes=" + at + "-" + at)
+                        .body();
+                file.append(new String(range, UTF_8));
+            }
+            assertThat(file.toString()).isIn("AAAAAAAA", "BBBBBBBB");
+        }
+    }
+
+    @Test
+    void aQueryIsGivenNoSecondVersionOfAFileWithSeveralCopies() throws Exception {
+        String path = "both/inputs/0/files/d/replaced";
+        write("a/replaced", "100000");
+        write("b/replaced", "100000");
+        assertThat(rig.get("c", path, "Range", "bytes=0-2").body()).asString().isEqualTo("100");
+        write("a/replaced", "700007");
+        write("b/replaced", "700007");
+        assertThat(rig.get("c", path, "Range", "bytes=3-5").statusCode()).isEqualTo(412);
+        assertThat(rig.get("c", "both/inputs/0/files/d/absent").statusCode()).isEqualTo(404);
+    }
+
+    @Test
     void copiesOfTheSameBytesSatisfyOneIfMatch() throws Exception {
         write("a/equal", "700000");
         write("b/equal", "700000");

@@ -40,9 +40,22 @@ public record Read(ReadRoute route, String path, Map<String, String> headers, bo
         return headers.containsKey(ONE_COPY) ? plain.ofOneCopy() : plain;
     }
 
+    /** Asks only which version the file is in. */
+    public Read ofItsVersion() {
+        return new Read(route, path, Map.of(), true);
+    }
+
+    public Read matching(String etag) {
+        return with("If-Match", etag);
+    }
+
     public Read ofOneCopy() {
+        return with(ONE_COPY, "1");
+    }
+
+    private Read with(String header, String value) {
         Map<String, String> more = new HashMap<>(headers);
-        more.put(ONE_COPY, "1");
+        more.put(header, value);
         return new Read(route, path, more, headOnly);
     }
 }
