@@ -1,5 +1,6 @@
 package dev.tollgate.testing;
 
+import java.util.stream.IntStream;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -17,6 +18,11 @@ import org.jspecify.annotations.Nullable;
 public final class RandomRecords {
     private static final int ATTEMPTS = 10_000;
 
+    /** A refusal may name one field, though only a change of another would help. */
+    private static final int ATTEMPTS_WITH_ONE_DRAW = 50;
+
+    private static final int ALL = -1;
+
     private final Random random;
 
     public RandomRecords(long seed) {
@@ -28,22 +34,34 @@ public final class RandomRecords {
         RecordComponent[] components = type.getRecordComponents();
         Class<?>[] types =
                 Arrays.stream(components).map(RecordComponent::getType).toArray(Class<?>[]::new);
-        for (int attempt = 0; ; attempt++) {
-            Object[] fields = Arrays.copyOf(first, components.length, Object[].class);
+        Object[] fields = Arrays.copyOf(first, components.length, Object[].class);
+        int blamed = ALL;
+        for (int attempt = 1; ; attempt++) {
             for (int at = first.length; at < fields.length; at++) {
-                boolean absent =
-                        components[at].getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
-                fields[at] = absent ? null : value(components[at].getGenericType());
+                if (blamed == ALL || blamed == at) {
+                    boolean absent =
+                            components[at].getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
+                    fields[at] = absent ? null : value(components[at].getGenericType());
+                }
             }
             try {
                 return type.getConstructor(types).newInstance(fields);
             } catch (ReflectiveOperationException fault) {
-                boolean refused = fault instanceof InvocationTargetException;
-                if (!refused || attempt == ATTEMPTS) {
+                if (!(fault instanceof InvocationTargetException) || attempt == ATTEMPTS) {
                     throw new IllegalStateException("No valid " + type + " was drawn.", fault);
                 }
+                blamed = attempt % ATTEMPTS_WITH_ONE_DRAW == 0 ? ALL : blamedBy(fault.getCause(), components);
             }
         }
+    }
+
+    /** With each check that a record has, drawing all its fields again would take several times as long. */
+    private static int blamedBy(@Nullable Throwable refusal, RecordComponent[] components) {
+        String field = String.valueOf(refusal == null ? null : refusal.getMessage()).replaceAll("(?s)^\\W*(\\w*).*", "$1").replace("_", "");
+        return IntStream.range(0, components.length)
+                .filter(at -> components[at].getName().equalsIgnoreCase(field))
+                .findFirst()
+                .orElse(ALL);
     }
 
     private Object value(Type type) {
