@@ -1,7 +1,7 @@
 """W17, during an upgrade. Replicas of 0.5.0 report no timings, and a slow leader of either release must still make way.
 
-First this build leads two replicas of 0.5.0, and then one of 0.5.0 leads two of this build. Each leader's syncs take 1 s.
-Every decision must then read the same, and no ledger may have parted. It needs gcc.
+new: this build leads two replicas of 0.5.0. old: 0.5.0 leads two of this build, one of which starts empty.
+Each of the leader's syncs takes 1 s. Every decision must read the same afterwards, and no ledger may part. It needs gcc.
 """
 
 import shutil
@@ -14,52 +14,39 @@ from rig.verdict import Verdict, main, need, until
 from rig.workspace import release
 
 
-def case() -> Verdict:
+def case(leader: str) -> Verdict:
     old = release("0.5.0")
     decided: dict[str, Json] = {}
 
-    def decide() -> None:
+    def leader_after_a_decision() -> str:
         key = f"q{len(decided)}"
         decided[key] = cluster.submit(key, pinned(0.001, lease_s=3600))
-
-    def upgrade(replica: str, empty: bool = False) -> None:
-        cluster.kill(replica, number=signal.SIGTERM)
-        if empty:
-            shutil.rmtree(cluster.data(replica))
-        cluster.start(replica)
-        need(cluster.ready(), f"{replica} to rejoin")
-
-    def makes_way(slow: str) -> bool:
-        def has_moved() -> bool:
-            decide()
-            return cluster.leader() != slow
-
-        need(cluster.leader() == slow, f"{slow} to lead")
-        disks.delay_syncs(cluster, slow, 1)
-        moved = bool(until(has_moved, 60))
-        disks.delay_syncs(cluster, slow, 0)
-        return moved
+        return cluster.leader()
 
     with Local() as cluster:
         disks.prepare(cluster)
         cluster.up(mesh(dict.fromkeys("abc", "r"), 1000), launcher=old)
-        preferred, *others = cluster.named(role="replica")
-        decide()
-        upgrade(preferred)
-        need(until(lambda: cluster.leader() == preferred, 90), "the lead to be handed back to this build")
-        if not makes_way(preferred):
-            return False, "a slow leader of this build kept the lead beside 0.5.0"
+        replicas = cluster.named(role="replica")
+        preferred = replicas[0]
+        for replica in replicas[:1] if leader == "new" else replicas[1:]:
+            leader_after_a_decision()
+            cluster.kill(replica, number=signal.SIGTERM)
+            if replica == replicas[2]:
+                shutil.rmtree(cluster.data(replica))
+            cluster.start(replica)
+            need(cluster.ready(), f"{replica} to rejoin")
+        need(until(lambda: leader_after_a_decision() == preferred, 90), f"{preferred} to lead")
 
-        last_old = cluster.leader()
-        upgrade(next(name for name in others if name != last_old), empty=True)
-        if not makes_way(last_old):
-            return False, "a slow leader of 0.5.0 kept the lead beside this build"
+        disks.delay_syncs(cluster, preferred, 1)
+        moved = bool(until(lambda: leader_after_a_decision() != preferred, 60))
+        disks.delay_syncs(cluster, preferred, 0)
 
-        changed = [key for key, was in decided.items() if cluster.get(f"/v1/queries/{key}")["placement"] != was["placement"]]
-        parted = [name for name in (preferred, *others) if (cluster.data(name) / "parted").exists()]
+        changed = sum(cluster.get(f"/v1/queries/{key}")["placement"] != decided[key]["placement"] for key in decided)
+        parted = sum((cluster.data(replica) / "parted").exists() for replica in replicas)
         return (
-            cluster.ready() and not changed and not parted,
-            f"both leaders made way, {len(changed)} of {len(decided)} decisions changed, and {len(parted)} ledgers parted",
+            moved and cluster.ready() and not changed and not parted,
+            f"the slow leader {'made way' if moved else 'stayed'}, {changed} of {len(decided)} decisions changed,"
+            f" and {parted} ledgers parted",
         )
 
 
