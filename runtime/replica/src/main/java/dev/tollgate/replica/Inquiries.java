@@ -59,8 +59,8 @@ final class Inquiries implements AutoCloseable {
 
     /** While this replica leads, it has the leader look for problems. */
     void start() {
-        Future<?> unused =
-                timer.scheduleWithFixedDelay(Errors.logged(this::look), LOOK_EVERY_MS, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
+        Future<?> unused = timer.scheduleWithFixedDelay(
+                Errors.logged(this::look), LOOK_EVERY_MS, LOOK_EVERY_MS, TimeUnit.MILLISECONDS);
     }
 
     private void look() {

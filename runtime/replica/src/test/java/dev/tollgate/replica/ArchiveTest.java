@@ -3,14 +3,13 @@ package dev.tollgate.replica;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.objects.ObjectInfo;
-import java.io.UncheckedIOException;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.archive.RestoreNotes;
 import dev.tollgate.replica.store.Backup;
@@ -19,6 +18,7 @@ import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.OperatorOverride;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -82,7 +82,9 @@ class ArchiveTest {
             TestCell.awaitTrue(() -> {
                 boolean hasEvents = !eventObjects().isEmpty();
                 long undigested = cell.get(cell.leader()).ledger().progress().undigestedEvents();
-                assertThat(hasEvents && undigested > 0).as("an upload with %d undigested", undigested).isFalse();
+                assertThat(hasEvents && undigested > 0)
+                        .as("an upload with %d undigested", undigested)
+                        .isFalse();
                 return hasEvents;
             });
 
@@ -90,7 +92,8 @@ class ArchiveTest {
             cell.awaitAgreement();
             assertAnswers(cell, settled);
             for (int replica = 0; replica < 3; replica++) {
-                assertThat(TestCell.history(cell.get(replica)).subList(0, events.size())).isEqualTo(events);
+                assertThat(TestCell.history(cell.get(replica)).subList(0, events.size()))
+                        .isEqualTo(events);
                 assertThat(cell.get(replica).admission("old0")).isIn(events);
             }
         }
@@ -99,14 +102,18 @@ class ArchiveTest {
     private static void cancelMany(TestCell cell, int count) {
         for (int first = 0; first < count; first += 500) {
             Replica leader = cell.get(cell.leader());
-            IntStream.range(first, first + 500).forEach(id -> leader.request(new Request.Cancel("many" + id), answer -> {}));
+            IntStream.range(first, first + 500)
+                    .forEach(id -> leader.request(new Request.Cancel("many" + id), answer -> {}));
             cell.ask(new Request.Sync());
         }
     }
 
     private List<String> eventObjects() {
         try (ObjectStore objects = ObjectStore.open("file://" + store(), null)) {
-            return objects.listAll("").stream().map(ObjectInfo::key).filter(key -> key.endsWith(".events")).toList();
+            return objects.listAll("").stream()
+                    .map(ObjectInfo::key)
+                    .filter(key -> key.endsWith(".events"))
+                    .toList();
         } catch (IOException fault) {
             throw new UncheckedIOException(fault);
         }

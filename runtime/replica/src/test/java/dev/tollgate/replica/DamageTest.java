@@ -4,14 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tollgate.replica.store.DamagedFileException;
-import dev.tollgate.model.FeatureLevel;
-import org.junit.jupiter.params.provider.CsvSource;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
+import dev.tollgate.replica.store.DamagedFileException;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Segment;
 import java.io.IOException;
@@ -26,6 +25,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -66,7 +66,9 @@ class DamageTest {
 
     @Test
     void aTableThatKeepsTheHistoryFromOpeningIsSetAside() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(FeatureLevel.FOUR).startAll()) {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)
+                .foundedAt(FeatureLevel.FOUR)
+                .startAll()) {
             cell.admitUntilPurged(0, 100);
             cell.awaitAgreement();
             cell.stop(0);
@@ -83,7 +85,9 @@ class DamageTest {
 
     @Test
     void aBadBlockEndsItsReplicaOnlyOnce() throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).foundedAt(FeatureLevel.FOUR).startAll()) {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)
+                .foundedAt(FeatureLevel.FOUR)
+                .startAll()) {
             cell.admitUntilPurged(0, 300);
             cell.awaitAgreement();
             cell.stopAll();

@@ -3,12 +3,12 @@ package dev.tollgate.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tollgate.model.Capability;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;

@@ -2,36 +2,36 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.replica.store.DiskHistory;
-import dev.tollgate.replica.raft.Consensus;
-import dev.tollgate.ledger.Totals;
-import java.lang.reflect.Method;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.tollgate.replica.raft.Duty;
-import dev.tollgate.objects.ObjectStore;
-import dev.tollgate.model.QueryRecord;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.Totals;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.QueryRecord;
+import dev.tollgate.objects.ObjectStore;
+import dev.tollgate.replica.raft.Consensus;
+import dev.tollgate.replica.raft.Duty;
 import dev.tollgate.replica.store.CheckpointForgery;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.DiskHistory;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.ratis.server.DivisionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas that have one log have one ledger. */
@@ -43,7 +43,8 @@ class PartingTest {
     @ParameterizedTest
     @CsvSource({"4, job-\ufffd", "5, job-?"})
     void theLeaderAppliesARecordAsItWasLoggedAndNotAsItWasProposed(int level, String asLogged) throws IOException {
-        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).foundedAt(level).startAll()) {
+        try (TestCell cell =
+                new TestCell(root, 3, TestCell.PLAIN, 0).foundedAt(level).startAll()) {
             cell.ask(new Request.Submit(Holder.named(Samples.query("q"), asLogged), 10_000));
             cell.ask(new Request.Resume("q", "second", 10_000));
             cell.ask(new Request.Complete("q", null, "job-\ud83d"));
@@ -143,13 +144,15 @@ class PartingTest {
     @ValueSource(booleans = {true, false})
     void aPartedFollowerLeavesTheArchiveAloneAndKeepsItsOwnEvents(boolean showsInDigest) throws Exception {
         Path store = root.resolve("store");
-        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).archivingIn(store).startAll()) {
+        try (TestCell cell =
+                new TestCell(root, 3, TestCell.SMALL, 0).archivingIn(store).startAll()) {
             cell.awaitAgreement();
             int leader = cell.leader();
             int parted = (leader + 1) % 3;
             cell.mayPart.add(parted);
             // Only a request for a checkpoint has this as text, so the follower stays parted.
-            String group = DataFolder.existing(cell.folder(parted)).identity().group().toString();
+            String group =
+                    DataFolder.existing(cell.folder(parted)).identity().group().toString();
             IntStream.range(0, 3).forEach(other -> cell.proxy(parted, other).ban(group));
             long soundSeq = TestCell.history(cell.get(parted)).size();
             recordEveryEndingAsCancelled(cell.get(parted));
@@ -166,9 +169,7 @@ class PartingTest {
 
             DiskHistory own = ((Consensus) Internals.read(cell.get(parted), "consensus")).history();
             assertThat(own.trimmedSeq() <= soundSeq).isEqualTo(showsInDigest);
-            assertThat(own.events(0, 1))
-                    .as("the first event on its own disk")
-                    .hasSize(1);
+            assertThat(own.events(0, 1)).as("the first event on its own disk").hasSize(1);
             for (QueryRecord record : settled) {
                 assertThat(cell.ask(new Request.Get(record.id()))).isEqualTo(new Answer.Recorded(record));
             }
@@ -181,7 +182,8 @@ class PartingTest {
 
     @Test
     void aDisputedLeaderBringsInNoStandbyToBackIt() throws Exception {
-        try (TestCell cell = new TestCell(root, 4, TestCell.PLAIN, 0).withVoters(3).startAll()) {
+        try (TestCell cell =
+                new TestCell(root, 4, TestCell.PLAIN, 0).withVoters(3).startAll()) {
             cell.admit("before", 5);
             cell.awaitAgreement();
             partOneFromTwoWithoutZero(cell);
@@ -191,7 +193,8 @@ class PartingTest {
             cell.assertNobodyLeads();
             cell.assertNobodyLeads();
             assertThat(cell.get(3).duty()).isEqualTo(Duty.STANDBY);
-            assertThat(Internals.division(cell.get(1)).getRaftConf().getCurrentPeers()).hasSize(3);
+            assertThat(Internals.division(cell.get(1)).getRaftConf().getCurrentPeers())
+                    .hasSize(3);
 
             cell.replaceAfter(Integer.MAX_VALUE);
             cell.cutOff(List.of());
@@ -201,18 +204,17 @@ class PartingTest {
     }
 
     private static void partOneFromTwoWithoutZero(TestCell cell) throws Exception {
-            for (int replica = 0; replica < 3; replica++) {
-                cell.setCut(replica, true);
-            }
-            for (int replica = 0; replica < 3; replica++) {
-                DivisionInfo info = Internals.division(cell.get(replica)).getInfo();
-                TestCell.awaitTrue(() -> !info.isLeader());
-            }
-            fillEverySite(cell.get(1));
-            cell.cutOff(List.of(0));
+        for (int replica = 0; replica < 3; replica++) {
+            cell.setCut(replica, true);
+        }
+        for (int replica = 0; replica < 3; replica++) {
+            DivisionInfo info = Internals.division(cell.get(replica)).getInfo();
+            TestCell.awaitTrue(() -> !info.isLeader());
+        }
+        fillEverySite(cell.get(1));
+        cell.cutOff(List.of(0));
 
-            TestCell.awaitTrue(
-                    () -> (cell.get(1).obstacle() + " " + cell.get(2).obstacle()).contains("ledgers differ"));
+        TestCell.awaitTrue(() -> (cell.get(1).obstacle() + " " + cell.get(2).obstacle()).contains("ledgers differ"));
     }
 
     private static void changeDigest(Replica replica) throws Exception {

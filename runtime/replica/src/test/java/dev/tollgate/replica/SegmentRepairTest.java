@@ -2,14 +2,14 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.replica.store.DamagedFileException;
-import dev.tollgate.replica.store.Inspection;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Lease;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
+import dev.tollgate.replica.store.DamagedFileException;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.Inspection;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

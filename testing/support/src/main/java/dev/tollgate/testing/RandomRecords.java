@@ -1,6 +1,5 @@
 package dev.tollgate.testing;
 
-import java.util.stream.IntStream;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +39,8 @@ public final class RandomRecords {
         for (int attempt = 1; ; attempt++) {
             for (int at = first.length; at < fields.length; at++) {
                 if (blamed == ALL || blamed == at) {
-                    boolean absent =
-                            components[at].getAnnotatedType().isAnnotationPresent(Nullable.class) && random.nextBoolean();
+                    boolean absent = components[at].getAnnotatedType().isAnnotationPresent(Nullable.class)
+                            && random.nextBoolean();
                     fields[at] = absent ? null : value(components[at].getGenericType());
                 }
             }
@@ -57,7 +57,9 @@ public final class RandomRecords {
 
     /** With each check that a record has, drawing all its fields again would take several times as long. */
     private static int blamedBy(@Nullable Throwable refusal, RecordComponent[] components) {
-        String field = String.valueOf(refusal == null ? null : refusal.getMessage()).replaceAll("(?s)^\\W*(\\w*).*", "$1").replace("_", "");
+        String field = String.valueOf(refusal == null ? null : refusal.getMessage())
+                .replaceAll("(?s)^\\W*(\\w*).*", "$1")
+                .replace("_", "");
         return IntStream.range(0, components.length)
                 .filter(at -> components[at].getName().equalsIgnoreCase(field))
                 .findFirst()

@@ -1,10 +1,10 @@
 package dev.tollgate.replica.archive;
 
-import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.raft.Consensus;
+import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.replica.store.ArchiveWriter;
 import dev.tollgate.replica.store.ArchivedSegment;
 import dev.tollgate.replica.store.CellArchive;

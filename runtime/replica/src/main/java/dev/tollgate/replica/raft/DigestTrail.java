@@ -61,7 +61,12 @@ final class DigestTrail {
     }
 
     private Mark keep(Position position, Ledger ledger) {
-        Mark mark = new Mark(position, ledger.digest(), ledger.tally().admitted(), ledger.undigestedEvents(), ledger.tally().events());
+        Mark mark = new Mark(
+                position,
+                ledger.digest(),
+                ledger.tally().admitted(),
+                ledger.undigestedEvents(),
+                ledger.tally().events());
         marks[Math.floorMod(position.index(), ENTRIES)] = mark;
         return mark;
     }

@@ -1,6 +1,5 @@
 package dev.tollgate.replica.raft;
 
-import java.util.List;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.replica.refill.CheckpointService;
 import dev.tollgate.replica.refill.Refill;
@@ -18,6 +17,7 @@ import dev.tollgate.transport.Tls;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
@@ -64,7 +64,8 @@ final class Engine implements Closeable {
 
     private final Consensus.Listener listener;
     private final Seal seal;
-    private final ScheduledThreadPoolExecutor watcher = new ScheduledThreadPoolExecutor(1, Threads.named("raft-watcher"));
+    private final ScheduledThreadPoolExecutor watcher =
+            new ScheduledThreadPoolExecutor(1, Threads.named("raft-watcher"));
     private final LogKeeper logKeeper;
     private final StandIn standIn;
     private final RaftServer server;
@@ -132,16 +133,17 @@ final class Engine implements Closeable {
         SafeTermStorage.install(log.division(), new TermFile(participant.data), listener::failed);
         keeper.start();
         CheckQuorum checkQuorum = new CheckQuorum(log, participant.poller);
-        List<Chore> chores = List.of(() -> maintain(onStranger),
-participant::watchLeader,
-() -> participant.ledgerCheck.step(participant.members()),
-standIn::step,
-checkQuorum::step,
-() -> participant.watchFitness(isDamaged()),
-participant.sensors::watchDelays,
-participant.sensors::watchSpace,
-this::tendFiles,
-this::renewSeal);
+        List<Chore> chores = List.of(
+                () -> maintain(onStranger),
+                participant::watchLeader,
+                () -> participant.ledgerCheck.step(participant.members()),
+                standIn::step,
+                checkQuorum::step,
+                () -> participant.watchFitness(isDamaged()),
+                participant.sensors::watchDelays,
+                participant.sensors::watchSpace,
+                this::tendFiles,
+                this::renewSeal);
         // Each has a thread, since a hung disk holds up some.
         watcher.setCorePoolSize(chores.size());
         chores.forEach(chore -> watcher.execute(() -> repeat(chore)));

@@ -13,7 +13,6 @@ import org.apache.ratis.protocol.RaftGroupMemberId;
 import org.apache.ratis.protocol.SetConfigurationRequest;
 import org.apache.ratis.protocol.exceptions.RaftException;
 import org.apache.ratis.server.DivisionInfo;
-import org.apache.ratis.server.RaftServer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -63,7 +62,9 @@ final class Growth {
             LOG.warn("Giving up the lead, so that the next leader feeds every replica.");
             log.transferLeadership(null, STEP_DOWN_MS);
         } else if (change.isDone() && log.division().getInfo().isLeaderReady() && !log.votersAreChanging()) {
-            List<String> next = members.hasStandbys() ? swaps.next(members, hasCellsLedger) : hasCellsLedger ? withOneMore(members) : null;
+            List<String> next = members.hasStandbys()
+                    ? swaps.next(members, hasCellsLedger)
+                    : hasCellsLedger ? withOneMore(members) : null;
             if (next != null) {
                 changeTo(next);
             }

@@ -141,7 +141,8 @@ final class LedgerMachine extends BaseStateMachine {
     }
 
     private State open(@Nullable Checkpoint from, Snapshot snapshot, OtherReadings readings) throws IOException {
-        DiskHistory history = new DiskHistory(data.scratch().resolve("history"), from, tuning.historySegmentBytes(), listener::failed);
+        DiskHistory history = new DiskHistory(
+                data.scratch().resolve("history"), from, tuning.historySegmentBytes(), listener::failed);
         CheckpointSchedule schedule = new CheckpointSchedule(tuning);
         if (from != null) {
             storage.saved(from.position());
@@ -451,7 +452,11 @@ final class LedgerMachine extends BaseStateMachine {
         Position applied = RaftMessages.position(getLastAppliedTermIndex());
         return packs || state.history.hasSegments()
                 ? new LogStanding(
-                        owner(), clusterId, new StampedPosition(applied, terms.stampOf(applied.term())), archived, state.trail.agreedSeq())
+                        owner(),
+                        clusterId,
+                        new StampedPosition(applied, terms.stampOf(applied.term())),
+                        archived,
+                        state.trail.agreedSeq())
                 : null;
     }
 

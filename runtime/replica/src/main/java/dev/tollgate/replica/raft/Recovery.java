@@ -57,7 +57,8 @@ final class Recovery {
     private record NewEntry(Position position, Set<String> voters) {
         boolean isOutdatedBy(PeerStatus leader) {
             return leader.term() > position.term()
-                    || (leader.term() == position.term() && !voters.equals(Set.copyOf(leader.details().voters())));
+                    || (leader.term() == position.term()
+                            && !voters.equals(Set.copyOf(leader.details().voters())));
         }
     }
 
@@ -218,7 +219,8 @@ final class Recovery {
                 Set<String> others = new HashSet<>(answered.keySet());
                 others.add(one.getKey());
                 others.remove(members.self());
-                return new Awaited(heard.keySet().containsAll(everyone) ? everyone : others, false, voters, lineup != null);
+                return new Awaited(
+                        heard.keySet().containsAll(everyone) ? everyone : others, false, voters, lineup != null);
             }
         }
         return new Awaited(everyone, true, voters, lineup != null);
@@ -280,10 +282,12 @@ final class Recovery {
     private boolean takeName(Members members, Awaited awaited, Map<String, PeerStatus> heard) throws IOException {
         boolean enough = heard.size() == awaited.others.size()
                 || (awaited.byLineup
-                        ? 2 * heard.size() > awaited.voters && heard.values().stream().anyMatch(PeerStatus::leads)
+                        ? 2 * heard.size() > awaited.voters
+                                && heard.values().stream().anyMatch(PeerStatus::leads)
                         : heard.values().stream()
                                 .anyMatch(one -> leadsThisVoter(one, members)
-                                        && isMajority(heard.keySet(), one.details().voters())));
+                                        && isMajority(
+                                                heard.keySet(), one.details().voters())));
         if (enough && !roster.holdsName()) {
             roster.takeName();
         }

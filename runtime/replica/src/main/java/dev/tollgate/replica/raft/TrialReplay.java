@@ -1,6 +1,5 @@
 package dev.tollgate.replica.raft;
 
-import dev.tollgate.replica.store.EncodedBatch;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Claims;
@@ -15,6 +14,7 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.replica.store.EncodedBatch;
 import dev.tollgate.replica.store.Segment;
 import java.io.IOException;
 import java.util.List;

@@ -1,6 +1,5 @@
 package dev.tollgate.replica.store;
 
-import java.util.Optional;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Outcome;
@@ -16,6 +15,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;

@@ -36,7 +36,8 @@ public final class Inspection {
 
     /** Call it with the fault that ends a replica. A bad block may be read at each start, before the scrub can repair it. */
     public static void noteFault(DataFolder data, Throwable fault) {
-        if (fault instanceof DamagedFileException || (fault instanceof RocksDBException read && HistoryCheck.isDamage(read))) {
+        if (fault instanceof DamagedFileException
+                || (fault instanceof RocksDBException read && HistoryCheck.isDamage(read))) {
             try {
                 Files.write(data.badBlockMark(), new byte[0]);
             } catch (IOException unnoted) {

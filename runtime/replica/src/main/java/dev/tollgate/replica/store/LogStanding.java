@@ -16,7 +16,8 @@ public record LogStanding(
         HistoryOwner owner,
         @Nullable String clusterId,
         StampedPosition applied,
-        @Nullable ArchiveMark archived, long agreedSeq) {
+        @Nullable ArchiveMark archived,
+        long agreedSeq) {
     public long archivedSeq() {
         return archived == null ? 0 : archived.lastSeq();
     }

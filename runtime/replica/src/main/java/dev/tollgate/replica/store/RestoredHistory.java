@@ -86,7 +86,8 @@ public final class RestoredHistory implements Closeable {
     }
 
     private Event decisionOf(String id, long state) throws IOException {
-        return IdState.requireDecision(id, state, events(IdState.seq(state) - 1, 1).get(0));
+        return IdState.requireDecision(
+                id, state, events(IdState.seq(state) - 1, 1).get(0));
     }
 
     /** A page may end early, so only an empty one marks the end. */

@@ -1,8 +1,6 @@
 package dev.tollgate.replica.store;
 
 import dev.tollgate.model.Event;
-import java.util.ArrayList;
-import java.util.List;
 import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.objects.Payload;
@@ -11,6 +9,8 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Puts files into a branch of the archive. Each call returns only once it has read the object back from the cell's own store. */
 record Uploads(ObjectStore store, CellArchive archive, Path scratch) {
@@ -28,7 +28,9 @@ record Uploads(ObjectStore store, CellArchive archive, Path scratch) {
         for (ArchivedSegment other : archived) {
             long firstSeq = Math.max(file.firstSeq(), other.firstSeq());
             long lastSeq = Math.min(file.lastSeq(), other.lastSeq());
-            long differing = firstSeq > lastSeq || other.file().equals(file) ? 0 : firstDifference(segment, other, firstSeq, lastSeq);
+            long differing = firstSeq > lastSeq || other.file().equals(file)
+                    ? 0
+                    : firstDifference(segment, other, firstSeq, lastSeq);
             if (differing > 0) {
                 throw new IOException(other.object().key() + " has another event " + differing
                         + " than this replica. See docs/runbook.md");
@@ -37,7 +39,8 @@ record Uploads(ObjectStore store, CellArchive archive, Path scratch) {
     }
 
     /** Zero if there is none, as far as the object can be read. One that is damaged gives no answers. */
-    private long firstDifference(LocalSegment segment, ArchivedSegment other, long firstSeq, long lastSeq) throws IOException {
+    private long firstDifference(LocalSegment segment, ArchivedSegment other, long firstSeq, long lastSeq)
+            throws IOException {
         SegmentReader own = readerOf(segment);
         for (long next = firstSeq; next <= lastSeq; ) {
             List<Event> ours = eventsFrom(own, next);

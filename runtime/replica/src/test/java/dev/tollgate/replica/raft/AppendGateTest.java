@@ -5,7 +5,6 @@ import static org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto.AppendRe
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.Set;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Identity;
 import dev.tollgate.replica.store.Voters;
@@ -18,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -277,7 +277,8 @@ class AppendGateTest {
         syncs.release(MANY);
         changeVoters(1, 6, "b", "c", "d");
         changeVoters(1, 7, "a", "b", "c", "d");
-        new Growth(log, null).guardNonVoter(new Members("a", Map.of(), List.of("a"), Map.of(), Set.of(), Duration.ZERO), false);
+        new Growth(log, null)
+                .guardNonVoter(new Members("a", Map.of(), List.of("a"), Map.of(), Set.of(), Duration.ZERO), false);
         append(2, 1, 7, 7).get();
         assertThat(log.voters()).doesNotContain("a");
 

@@ -2,11 +2,11 @@ package dev.tollgate.replica.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.replica.raft.VirtualCell.Machine;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Named;

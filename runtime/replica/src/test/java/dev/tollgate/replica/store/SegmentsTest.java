@@ -3,11 +3,11 @@ package dev.tollgate.replica.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tollgate.model.Actual;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Outcome;
+import dev.tollgate.model.Actual;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
 import dev.tollgate.replica.TestCell;
@@ -351,7 +351,8 @@ class SegmentsTest {
         checkpoints.dropAllBut(1);
 
         assertThat(parted.sharedFiles()).isNotEmpty().noneMatch(Files::exists);
-        Checkpoint kept = Checkpoint.at(Files.move(data.parted(), root.resolve(parted.folder().getFileName())));
+        Checkpoint kept = Checkpoint.at(
+                Files.move(data.parted(), root.resolve(parted.folder().getFileName())));
         kept.verify();
         try (DiskHistory history = open(data, kept)) {
             assertThat(Histories.all(history)).hasSize(EVENTS);
