@@ -49,6 +49,17 @@ In neither overloaded run did the new leader count as slow. The starved case was
 Each scenario ran once, on three sites at 1,200 queries a minute, with a clean audit. Another replica led after 2.2 s for a full disk, 3.8 s for a slow one, and **5.1 s for a starved
 process, which misses the goal of 5 s.** With every disk slow, the lead stayed. While the starved replica followed, the 99th percentile was 3.9 s, probably since clients still call it.
 
+## Beside release 0.5.0
+
+Release 0.5.0 had cured [W17](bugs/bug-W17-slow-leader.md) with `Pace`, which counts slow looks and acts after 10 s. `Checkup` acts after 2.5 s and covers full disks, so it is the rule. Three things come from `Pace`:
+
+- `Checkup` tried the same successor every 3 s, and nothing is admitted during a handover. Now each failure doubles the wait, from 6 s, and passes the turn to the next follower.
+- A replica of 0.5.0 tells no vitals, so with `Checkup` alone a mixed cell would never hand over. `Pace` decides too while such a peer answers. It can go with the support for 0.5.0.
+- A leader of 0.5.0 goes by `brisk` and `resting`, so replicas still tell both. `resting` is also set while a replica is ailing, or that leader would hand the lead back to it.
+
+Release 0.5.0 handed the lead back to a preferred replica whose disk was slow, and took it away again 10 s later. Now it is not handed back. `SlowVotesTest` has one case that needs a slow successor, so there
+the successor's sensors are replaced, and it tells of no slowness, as one of 0.5.0 does not. `slow_leader_in_a_mixed_cell.py` tries both releases as the slow leader, on real processes.
+
 ## Left open
 
 - A leader that gets half a core or more keeps the lead, however much it needs.

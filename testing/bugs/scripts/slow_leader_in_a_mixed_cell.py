@@ -45,8 +45,7 @@ def case(leader: str) -> Verdict:
         parted = sum((cluster.data(replica) / "parted").exists() for replica in replicas)
         return (
             moved and cluster.ready() and not changed and not parted,
-            f"the slow leader {'made way' if moved else 'stayed'}, {changed} of {len(decided)} decisions changed,"
-            f" and {parted} ledgers parted",
+            f"the lead {'moved' if moved else 'stayed'}, {changed} decisions changed, and {parted} ledgers parted",
         )
 
 

@@ -1,0 +1,44 @@
+# The archive takes only events that the replicas agree on
+
+## The problem
+
+[The archive](archive.md) was designed when replicas were taken to have equal histories. [They can part](replicas-compare-ledgers.md), and the two designs did not know of each other.
+
+- A follower uploads any segment of its own that the archive lacks, and it knows a segment by its checksum. A parted follower's segments are all "lacking". In a probe, the archive then said `CANCELLED` of a query that had completed.
+- A parted replica deleted its segments, which may be the only record of answers that it gave as a leader.
+- After an upgrade from 0.4.0, every replica reads its old events into its digest, which can take hours. Replicas trim in their own time. One that had trimmed read an empty page, skipped it, and so parted from the others.
+
+## The design
+
+Each ledger's `DigestTrail` has an **agreed event**: the last that is known to be the cell's. It starts at zero, with each process and each copied checkpoint, and a difference sets it back to zero.
+
+| role | it rises to | it bounds |
+| --- | --- | --- |
+| leader | the last event at which most voters had its digest, while its verdict serves | every upload, of segments and of the newest events |
+| follower | the last event at which it had a serving leader's digest | trimming, deleting, and uploading again |
+
+A digest that has yet to cover old events proves nothing, so the same rule keeps everything local until that pass has ended. Applying the log therefore never needs the archive. If the ledger does read back into a trimmed
+range, the replica stops, and does not take it for the start of the history.
+
+A digest covers events as the ledger made them, and not as they reached the disk. So before any segment is uploaded, it is also compared with each object that has some of the same numbers. If an event differs, the replica keeps its copy and names the object.
+
+## Options that lost
+
+| option | why not |
+| --- | --- |
+| Only the leader uploads. | A segment that the store has lost may be left only on a follower, since replicas delete in their own time. |
+| A serving leader's own events count as agreed. | Its verdict is from the start of its term. If it parts later and dies before the others have copied it, the archive holds a history that the cell does not. |
+| Compare only in the polls that there are, every 5 s. | The newest events would reach the store after up to 7 s, and not 2. So a leader with an archive polls four times a second while it has events that are not agreed. The cost was not measured. |
+| Compare objects by their checksums. | Replicas may cut equal events into other segments, as when earlier releases stored them in different sizes. |
+
+## A wrong guess
+
+The first test planted its difference between the ledger and the disk, and expected the digests to show it. They cannot. That case is now the test of the second rule.
+
+## Left open
+
+A leader whose events are changed on their way to its disk uploads them first. The followers then refuse to delete theirs, and say so, but an operator must remove the object.
+
+## Tests
+
+`PartingTest.aPartedFollowerLeavesTheArchiveAloneAndKeepsItsOwnEvents`, `ArchiveTest.aCellThatRestartsDuringItsMigrationArchivesNothingUntilItHasComparedItsOldEvents`, and cases in `CellArchiveTest` and `FindingsTest`. Each failed without its rule.
