@@ -63,6 +63,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../README.md#known-iss
 - [Storing decisions for ever](storage.md)
 - [A packed log, and the history in segments](segments.md)
 - [The archive](archive.md)
+- [The archive takes only events that the replicas agree on](archiving-only-agreed-events.md)
 - [A year of history](a-year-of-history.md)
 - [Refilling a follower](refill.md)
 - [Crashing the real storage](crash-points.md)
