@@ -3,7 +3,7 @@
 One file for each design decision: the problem, the options with their numbers, and what failed. It is history, so an older entry may
 describe code that a later one replaced. [The manual](../README.md#the-manual) describes the product as it is.
 
-Each bug has a file in [bugs/](bugs/). [The known issues](../README.md#known-issues) are those that are open. Some work was left out, [before](unreleased-work.md) and [after 0.4.0](work-after-0-4-0.md).
+Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.md) are those that are open. Some work was left out, [before](unreleased-work.md) and [after 0.4.0](work-after-0-4-0.md).
 
 ## Admitting more
 

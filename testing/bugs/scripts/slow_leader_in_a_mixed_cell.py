@@ -1,7 +1,8 @@
 """W17, during an upgrade. Replicas of 0.5.0 report no timings, and a slow leader of either release must still make way.
 
 new: this build leads two replicas of 0.5.0. old: 0.5.0 leads two of this build, one of which starts empty.
-Each of the leader's syncs takes 1 s. Every decision must read the same afterwards, and no ledger may part. It needs gcc.
+Each of the leader's syncs takes 1 s. Every decision must read the same afterwards, and no ledger may part.
+It needs gcc.
 """
 
 import shutil
