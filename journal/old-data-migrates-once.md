@@ -39,8 +39,3 @@ A cell that 0.5.0 raised may still have level-3 records after its checkpoint. If
 ## How it was checked
 
 `LedgerMigrationTest` runs 1,500 random logs through a ledger that counts as 0.4.0 did, and migrates each from four checkpoints. Every decision stays, no lease comes back, every promise keeps its room and its time, and the events are the same up to the number that is reported.
-@@MUTANTS@@
-
-## Lines
-
-@@LINES@@

@@ -3,14 +3,15 @@ package dev.tollgate.replica;
 import static java.util.Objects.requireNonNullElse;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.objects.ObjectInfo;
-import java.io.UncheckedIOException;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Outcome;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.archive.RestoreNotes;
 import dev.tollgate.replica.store.Backup;
@@ -19,6 +20,7 @@ import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.OperatorOverride;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -63,26 +65,31 @@ class ArchiveTest {
         }
     }
 
-    /** Straight from level 3, so the old events are digested while they are being migrated. */
+    /** From level 3 by way of 4 at once, so the old events are digested while they are being migrated. */
     @Test
     void aCellThatRestartsDuringItsMigrationArchivesNothingUntilItHasComparedItsOldEvents() throws Exception {
         try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)
                 .foundedAt(FeatureLevel.THREE)
-                .archivingIn(store())
-                .startAll()) {
-            List<QueryRecord> settled = cell.settle("old", 60);
-            cancelMany(cell, 20_000);
-            cell.awaitAgreement();
-            List<Event> events = TestCell.history(cell.get(cell.leader()));
+                .archivingIn(store())) {
+            OldRelease old = new OldRelease(cell, 3, 0);
+            List<QueryRecord> settled = IntStream.range(0, 60)
+                    .mapToObj(number -> settle(old, number))
+                    .toList();
+            cancelMany(old, 20_000);
+            List<Event> events = new ArrayList<>();
+            while (events.addAll(old.leader.history().events(events.size(), Integer.MAX_VALUE))) {}
+            old.stop();
 
-            cell.ask(new Request.RaiseFeatureLevel(FeatureLevel.FIVE));
+            cell.startAll().ask(new Request.RaiseFeatureLevel(FeatureLevel.FIVE));
             TestCell.awaitTrue(() -> cell.get(1).historySize().sealedSegments() > 0);
             cell.stopAll();
             cell.startAll();
             TestCell.awaitTrue(() -> {
                 boolean hasEvents = !eventObjects().isEmpty();
                 long undigested = cell.get(cell.leader()).ledger().progress().undigestedEvents();
-                assertThat(hasEvents && undigested > 0).as("an upload with %d undigested", undigested).isFalse();
+                assertThat(hasEvents && undigested > 0)
+                        .as("an upload with %d undigested", undigested)
+                        .isFalse();
                 return hasEvents;
             });
 
@@ -90,23 +97,37 @@ class ArchiveTest {
             cell.awaitAgreement();
             assertAnswers(cell, settled);
             for (int replica = 0; replica < 3; replica++) {
-                assertThat(TestCell.history(cell.get(replica)).subList(0, events.size())).isEqualTo(events);
+                assertThat(TestCell.history(cell.get(replica)).subList(0, events.size()))
+                        .isEqualTo(events);
                 assertThat(cell.get(replica).admission("old0")).isIn(events);
             }
         }
     }
 
-    private static void cancelMany(TestCell cell, int count) {
+    /** Completed, cancelled and rejected in turn. */
+    private static QueryRecord settle(OldRelease old, int number) {
+        String id = "old" + number;
+        if (number % 3 < 2) {
+            old.apply(new Entry.Admit(Samples.query(id), Samples.admission(id)));
+        }
+        Entry ending = number % 3 == 0 ? new Entry.Complete(id, null) : new Entry.Cancel(id);
+        return ((Outcome.Found) old.apply(ending).outcomes().get(0)).record();
+    }
+
+    private static void cancelMany(OldRelease old, int count) {
         for (int first = 0; first < count; first += 500) {
-            Replica leader = cell.get(cell.leader());
-            IntStream.range(first, first + 500).forEach(id -> leader.request(new Request.Cancel("many" + id), answer -> {}));
-            cell.ask(new Request.Sync());
+            old.apply(IntStream.range(first, first + 500)
+                    .mapToObj(id -> new Entry.Cancel("many" + id))
+                    .toArray(Entry[]::new));
         }
     }
 
     private List<String> eventObjects() {
         try (ObjectStore objects = ObjectStore.open("file://" + store(), null)) {
-            return objects.listAll("").stream().map(ObjectInfo::key).filter(key -> key.endsWith(".events")).toList();
+            return objects.listAll("").stream()
+                    .map(ObjectInfo::key)
+                    .filter(key -> key.endsWith(".events"))
+                    .toList();
         } catch (IOException fault) {
             throw new UncheckedIOException(fault);
         }

@@ -10,7 +10,6 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Amendment;
-import dev.tollgate.model.Capability;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
@@ -23,34 +22,19 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
-import dev.tollgate.replica.raft.Consensus;
-import dev.tollgate.replica.raft.Epochs;
-import dev.tollgate.replica.raft.Hearing;
-import dev.tollgate.replica.raft.Members;
-import dev.tollgate.replica.raft.RaftTuning;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.CheckpointForgery;
 import dev.tollgate.replica.store.Checkpoints;
-import dev.tollgate.replica.store.DataFolder;
-import dev.tollgate.replica.store.Identity;
-import dev.tollgate.replica.store.Position;
-import dev.tollgate.transport.NodeConfig;
-import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import org.apache.ratis.util.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -64,7 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * cores of a quota, whose owner has been fenced. A checkpoint of 0.4.0 does not say whether a line in which 12 cores have
  * replaced 8 counts for 12 or for 20, so nor whether a further 35 outlast a lapse.
  */
-class OldDataTest implements Consensus.Listener {
+class OldDataTest {
     private static final int SITE_CORES = 32_000;
     private static final int SHARE_CORES = 50;
     private static final int LARGE_NOTE = 40_000;
@@ -72,18 +56,9 @@ class OldDataTest implements Consensus.Listener {
     @TempDir
     Path root;
 
-    private final BlockingQueue<Applied> applied = new LinkedBlockingQueue<>();
-    private final List<Consensus> old = new ArrayList<>();
-    private final List<DataFolder> folders = new ArrayList<>();
-    private final List<Closeable> claims = new ArrayList<>();
-    private volatile CompletableFuture<Void> failureMayReturn = CompletableFuture.completedFuture(null);
-    private volatile boolean applyingFails;
-    private volatile Throwable fault;
     private ClusterConfig charter;
     private TestCell cell;
-    private Consensus leader;
-    private long epoch;
-    private long seq;
+    private OldRelease release;
 
     @AfterEach
     void stop() {
@@ -96,7 +71,7 @@ class OldDataTest implements Consensus.Listener {
         found(1);
         lapseBesideALine(lapsed);
         admit("rest", "other", restCores, null);
-        stopOldRelease();
+        release.stop();
 
         cell.startAll();
 
@@ -121,25 +96,25 @@ class OldDataTest implements Consensus.Listener {
             admit("old" + line, "t", 0.5, null);
             admit("filler" + line, "t", countsTwice ? SHARE_CORES - 1.5 * line - 0.5 : 1, null);
             assertThat(admit("line" + line, "t", 1, "old" + line).onShare()).isEqualTo(!countsTwice);
-            apply(new Entry.Complete("filler" + line + "@s0", null));
-            apply(new Entry.Renew("line" + line + "@s0"));
+            release.apply(new Entry.Complete("filler" + line + "@s0", null));
+            release.apply(new Entry.Renew("line" + line + "@s0"));
         }
-        checkpoint(LARGE_NOTE, 0);
+        release.checkpoint(LARGE_NOTE, 0);
         List<String> admitted = new ArrayList<>();
         for (int twice = lines / 2; twice > 0; twice--) {
             double left = SHARE_CORES - lines - 0.5 * twice;
             assertThat(admit("kept" + twice, "t", left, null).onShare()).isTrue();
             assertThat(admit("lapsed" + twice, "t", 0.5, null).onShare()).isFalse();
-            apply(new Entry.TermOver(0, Long.MAX_VALUE));
+            release.apply(new Entry.TermOver(0, Long.MAX_VALUE));
             admit("rest" + twice, "other", SITE_CORES - lines - left, null);
             admit("resized" + twice, "t", left, "kept" + twice);
             for (String id : List.of("rest", "kept", "resized")) {
-                apply(new Entry.Complete(id + twice + "@s0", null));
+                release.apply(new Entry.Complete(id + twice + "@s0", null));
                 admitted.add(id + twice + "@s0");
             }
-            apply(new Entry.Complete("old" + (twice - 1) + "@s0", null));
+            release.apply(new Entry.Complete("old" + (twice - 1) + "@s0", null));
         }
-        stopOldRelease();
+        release.stop();
 
         cell.startAll();
 
@@ -155,10 +130,10 @@ class OldDataTest implements Consensus.Listener {
         found(3, withALaterCheckpoint);
         lapseBesideALine(false);
         for (int replica = 0; replica < withALaterCheckpoint; replica++) {
-            checkpoint(LARGE_NOTE / 4, replica);
+            release.checkpoint(LARGE_NOTE / 4, replica);
         }
         admit("rest", "other", 100, null);
-        stopOldRelease();
+        release.stop();
         cell.mayPart.addAll(List.of(0, 1, 2));
 
         cell.startAll();
@@ -182,50 +157,51 @@ class OldDataTest implements Consensus.Listener {
     void aReplicaThatRollsWithOldRecordsAfterItsCheckpointTakesItsCellsLedger() throws Exception {
         found(3);
         lapseBesideALine(false);
-        apply(new Entry.Amend(new Amendment(charter, List.of("far")).raise(FeatureLevel.FOUR)));
-        int rolled = (old.indexOf(leader) + 1) % 3;
+        release.apply(new Entry.Amend(new Amendment(charter, List.of("far")).raise(FeatureLevel.FOUR)));
+        int rolled = (release.replicas.indexOf(release.leader) + 1) % 3;
         awaitCheckpointAtTheNewLevel(rolled);
-        old.get(rolled).close();
+        release.replicas.get(rolled).close();
         FileUtils.deleteFully(checkpointOf(rolled).folder());
-        CheckpointForgery.dropStaleShares(folders.get(rolled));
+        CheckpointForgery.dropStaleShares(release.folders.get(rolled));
         assertThat(checkpointOf(rolled).ledger().charter().featureLevel()).isEqualTo(FeatureLevel.THREE);
         cell.mayPart.add(rolled);
 
-        old.set(rolled, start(rolled, false));
+        release.replicas.set(rolled, release.start(rolled, false));
 
         TestCell.awaitTrue(() -> {
-            apply(new Entry.Barrier());
+            release.apply(new Entry.Barrier());
             return Files.exists(cell.folder(rolled).resolve("parted"))
-                    && old.get(rolled).obstacle() == null;
+                    && release.replicas.get(rolled).obstacle() == null;
         });
-        assertThat(old.get(rolled).history().find("further@s0").ending()).isNull();
-        stopOldRelease();
+        assertThat(release.replicas.get(rolled).history().find("further@s0").ending())
+                .isNull();
+        release.stop();
     }
 
     @Test
     void aReplicaThatGetsALeasesReplacementAfterItHasAppliedTheLapseKeepsBoth() throws Exception {
         found(1);
         lapseBesideALine(false);
-        leader.close();
-        old.set(0, start(0, false));
-        apply(new Entry.Barrier());
-        assertThat(leader.history().find("further@s0").ending()).isEqualTo(Lease.State.EXPIRED);
+        release.leader.close();
+        release.replicas.set(0, release.start(0, false));
+        release.apply(new Entry.Barrier());
+        assertThat(release.leader.history().find("further@s0").ending()).isEqualTo(Lease.State.EXPIRED);
 
         admit("resized", "t", 36, "further");
 
-        assertThat(leader.history().find("further@s0").ending()).isEqualTo(Lease.State.COMPLETED);
-        stopOldRelease();
+        assertThat(release.leader.history().find("further@s0").ending()).isEqualTo(Lease.State.COMPLETED);
+        release.stop();
     }
 
     @Test
     void aReplicaClosesThoughTheCloseOvertakesItsFailureToApply() throws Exception {
         found(1);
-        failureMayReturn = new CompletableFuture<>();
-        applyingFails = true;
-        leader.propose(new Batch(epoch, ++seq, 0, List.of(new Entry.Barrier())));
-        TestCell.awaitTrue(() -> fault != null);
+        release.failureMayReturn = new CompletableFuture<>();
+        release.applyingFails = true;
+        release.leader.propose(new Batch(release.epoch, ++release.seq, 0, List.of(new Entry.Barrier())));
+        TestCell.awaitTrue(() -> release.fault != null);
         FutureTask<Void> closing = new FutureTask<>(() -> {
-            leader.close();
+            release.leader.close();
             return null;
         });
         Thread closer = new Thread(closing);
@@ -233,11 +209,11 @@ class OldDataTest implements Consensus.Listener {
         closer.start();
         TestCell.awaitTrue(() -> isIn(closer, "prepareToClose") || isIn(closer, "shutdownAndWait"));
 
-        failureMayReturn.complete(null);
+        release.failureMayReturn.complete(null);
 
         TestCell.awaitTrue(closing::isDone);
         closing.get();
-        claims.get(0).close();
+        release.claims.get(0).close();
     }
 
     private static boolean isIn(Thread thread, String method) {
@@ -250,11 +226,11 @@ class OldDataTest implements Consensus.Listener {
         admit("old", "t", 8, null);
         admit("filler", "t", countsTwice ? 40 : 1, null);
         assertThat(admit("line", "t", 12, "old").onShare()).isEqualTo(!countsTwice);
-        apply(new Entry.Complete("filler@s0", null));
-        apply(new Entry.Renew("line@s0"));
-        checkpoint(LARGE_NOTE, 0, 1, 2);
+        release.apply(new Entry.Complete("filler@s0", null));
+        release.apply(new Entry.Renew("line@s0"));
+        release.checkpoint(LARGE_NOTE, 0, 1, 2);
         assertThat(admit("further", "t", 35, null).onShare()).isEqualTo(!countsTwice);
-        apply(new Entry.TermOver(0, Long.MAX_VALUE));
+        release.apply(new Entry.TermOver(0, Long.MAX_VALUE));
     }
 
     private Lease leaseAfter(Request request) {
@@ -278,32 +254,14 @@ class OldDataTest implements Consensus.Listener {
         });
     }
 
-    private void checkpoint(int noteLength, int... replicas) {
-        long from = leader.committed().index();
-        apply(new Entry.Note(new double[noteLength]));
-        Arrays.stream(replicas)
-                .filter(replica -> replica < old.size())
-                .forEach(replica -> TestCell.awaitTrue(() -> checkpointedIndex(replica) > from));
-    }
-
-    private long checkpointedIndex(int replica) {
-        try {
-            Position latest = new Checkpoints(folders.get(replica)).latestPosition();
-            return latest == null ? -1 : latest.index();
-        } catch (IOException failed) {
-            throw new UncheckedIOException(failed);
-        }
-    }
-
     private Checkpoint checkpointOf(int replica) throws IOException {
-        return new Checkpoints(folders.get(replica)).latest();
+        return new Checkpoints(release.folders.get(replica)).latest();
     }
 
     private void found(int replicas) throws Exception {
         found(replicas, 0);
     }
 
-    /** The first {@code eager} replicas take a checkpoint after less log than the others. */
     private void found(int replicas, int eager) throws Exception {
         Topology line = Samples.charter(4).topology();
         List<String> sites = List.of("s0", "s1", "s2");
@@ -315,42 +273,12 @@ class OldDataTest implements Consensus.Listener {
                 .foundedAt(FeatureLevel.THREE);
         cell = new TestCell(root, replicas, TestCell.PLAIN, TestCell.DIRECT);
         cell.refound(config -> charter);
-        for (int replica = 0; replica < replicas; replica++) {
-            DataFolder data = new DataFolder(cell.folder(replica), Identity.of(charter, "eu"));
-            folders.add(data);
-            claims.add(data.claim());
-            cell.handOutTicket(replica);
-            data.redeem(cell.ticket(replica));
-            old.add(start(replica, replica < eager));
-        }
+        release = new OldRelease(cell, replicas, eager);
         int quota = new Estate(charter).resourceIndex(Resource.coreQuotaName("t"));
         assertThat(new Estate(charter).resource(quota).owner()).isZero();
-        apply(new Entry.Lent(quota, 1, 100_000));
-        apply(new Entry.OpenShares(charter.version(), List.of(quota)));
-        apply(new Entry.Fence(0));
-    }
-
-    private Consensus start(int replica, boolean eager) throws IOException {
-        NodeConfig config = cell.config(replica);
-        Consensus consensus = new Consensus(
-                config,
-                Members.of(config, charter.cells().get(1)),
-                folders.get(replica),
-                Snapshot.founding(charter, 1),
-                new RaftTuning(eager ? 80_000 : 300_000, 6, Duration.ofHours(1), 16 << 20),
-                this);
-        consensus.start();
-        consensus.witnessesHeard(Hearing.ENOUGH);
-        return consensus;
-    }
-
-    private void stopOldRelease() throws IOException {
-        for (int replica = 0; replica < old.size(); replica++) {
-            old.get(replica).close();
-            CheckpointForgery.dropStaleShares(folders.get(replica));
-            claims.get(replica).close();
-        }
-        assertThat(fault).isNull();
+        release.apply(new Entry.Lent(quota, 1, 100_000));
+        release.apply(new Entry.OpenShares(charter.version(), List.of(quota)));
+        release.apply(new Entry.Fence(0));
     }
 
     private Snapshot.HeldLease admit(String key, String tenant, double cores, String replaces) {
@@ -362,79 +290,8 @@ class OldDataTest implements Consensus.Listener {
                 List.of(new Placement.Part(0, 1, "s0", List.of("s0"), List.of("s0"))),
                 new Placement.Reserved(Map.of("s0", Math.round(cores * 1000)), Map.of()),
                 0);
-        Applied result = apply(new Entry.Admit(query, new Decision.Admission(query.id(), placement, 0, 1)));
+        Applied result = release.apply(new Entry.Admit(query, new Decision.Admission(query.id(), placement, 0, 1)));
         assertThat(result.outcomes().get(0)).isInstanceOf(Outcome.Found.class);
         return result.held().get(0);
     }
-
-    /** Through whichever replica leads. The opening says nothing of its leader's level, as none did up to 0.5.0. */
-    private Applied apply(Entry entry) {
-        return TestCell.await(() -> old.stream()
-                .filter(replica -> replica.leadingTerm() != Consensus.NOT_LEADING)
-                .findFirst()
-                .flatMap(leading -> {
-                    leader = leading;
-                    long term = leading.leadingTerm();
-                    if (term != Consensus.NOT_LEADING && Epochs.termOf(epoch) != term) {
-                        epoch = Epochs.next(term, epoch);
-                        seq = -1;
-                        commit(List.of());
-                    }
-                    return commit(List.of(entry));
-                }));
-    }
-
-    /** Empty if the lead was lost. */
-    private Optional<Applied> commit(List<Entry> entries) {
-        leader.propose(new Batch(epoch, ++seq, System.currentTimeMillis(), entries));
-        try {
-            while (true) {
-                Applied next = applied.poll(100, TimeUnit.MILLISECONDS);
-                if (next != null && next.epoch() == epoch && next.seq() == seq) {
-                    return Optional.of(next);
-                } else if (next == null && leader.leadingTerm() != Epochs.termOf(epoch)) {
-                    return Optional.empty();
-                }
-            }
-        } catch (InterruptedException interrupted) {
-            throw new AssertionError(interrupted);
-        }
-    }
-
-    @Override
-    public void applied(Applied result) {
-        if (applyingFails) {
-            throw new IllegalStateException("planted");
-        }
-        applied.add(result);
-    }
-
-    @Override
-    public void failed(Throwable cause) {
-        fault = fault == null ? cause : fault;
-        failureMayReturn.join();
-    }
-
-    /** So that the preferred leader does not take the lead in the middle of the test's log. */
-    @Override
-    public boolean estateIsCalm() {
-        return false;
-    }
-
-    @Override
-    public boolean has(Capability capability) {
-        return false;
-    }
-
-    @Override
-    public void lost(long doubtful) {}
-
-    @Override
-    public void leadChanged() {}
-
-    @Override
-    public void historyReplaced() {}
-
-    @Override
-    public void entryWanted() {}
 }
