@@ -31,6 +31,7 @@ import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.cluster.Options;
 import dev.tollgate.testbed.cluster.Poll;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -134,7 +135,7 @@ class RestoreIT {
                 .assign("other", new Assignment(true, List.of("c"), List.of(), null, null));
         CellView other = new CellView("other", 0, true, null, false, 0, 0, 0, 0, List.of(), List.of());
         List<Path> before = archiveFiles();
-        HttpServer node = HttpServer.create(new InetSocketAddress(Ports.HOST, Ports.free()), 0);
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), Ports.free()), 0);
         answer(node, "/v1/topology", 200, TopologyView.of(twoCells, true, List.of()));
         answer(node, "/v1/capacity", 200, new CapacityView(List.of(), List.of(other), List.of()));
         answer(node, "/v1/cells/all/fence", 400, Map.of("detail", "cell is still answering third."));
