@@ -79,7 +79,9 @@ class ExpiryTest {
                 ? new NodeConfig.Relay(List.of(), List.of("https://" + Ports.freeAddress()), 1, null)
                 : null;
         Path file = folder.resolve("node.json");
-        Documents.write(file, new NodeConfig("n", role, "a", null, null, listen, founding, List.of(), security, relay, null, null));
+        Documents.write(
+                file,
+                new NodeConfig("n", role, "a", null, null, listen, founding, List.of(), security, relay, null, null));
         return file;
     }
 
