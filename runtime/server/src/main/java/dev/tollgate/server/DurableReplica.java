@@ -139,8 +139,7 @@ public final class DurableReplica implements LocalReplica {
             Path folder = dataDir.resolve("usage-" + history.generation());
             return new Restored(
                     events,
-                    new UsageIndex(
-                            folder, events, id -> earlier.admission(history, id), List::of, UsageIndex.BLOCK_SIZE));
+                    UsageIndex.ofLostCell(folder, events, id -> earlier.admission(history, id), UsageIndex.BLOCK_SIZE));
         });
     }
 

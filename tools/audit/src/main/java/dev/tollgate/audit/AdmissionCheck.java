@@ -151,15 +151,15 @@ final class AdmissionCheck {
 
         /** Lease time stands still while a cell is down, so max_run_s gets the same allowance as an expiry. */
         void markRun() {
-            if (grant.maxRunS() != null && seen.stream().anyMatch(Fact.Seen::showsHeld)) {
+            if (grant.maxRunS() != null && seen.stream().anyMatch(dossier::showsRunning)) {
                 timelines.add(new Timelines.Mark(
                         clock,
                         decided.cell(),
                         Timelines.Kind.RUNNING,
                         dossier.id,
                         decided.seq(),
-                        times(Fact.Seen::showsHeld, Fact.Seen::answeredUs).min().orElseThrow(),
-                        times(Fact.Seen::showsHeld, Fact.Seen::sentUs).max().orElseThrow(),
+                        times(dossier::showsRunning, Fact.Seen::answeredUs).min().orElseThrow(),
+                        lastSent(dossier::showsRunning),
                         Audit.expiryAllowanceS(grant.maxRunS())));
             }
         }

@@ -28,4 +28,13 @@ final class Dossier {
             exchanges.add(seen);
         }
     }
+
+    /**
+     * Whether the reply shows the lease held by a cell that has it. A new generation also shows a lease as held while it waits
+     * for it to run out, but promises no time, and knows nothing of who has resumed it.
+     */
+    boolean showsRunning(Fact.Seen seen) {
+        boolean mayBeFromArchive = restore != null && release == null && seen.remainingUs() == 0 && seen.resumed() == null;
+        return seen.showsHeld() && !mayBeFromArchive;
+    }
 }

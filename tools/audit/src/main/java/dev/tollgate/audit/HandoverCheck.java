@@ -26,7 +26,7 @@ final class HandoverCheck {
         this.submittersName = submittersName;
         this.clock = clock;
         held = dossier.exchanges.stream()
-                .filter(one -> one.clock().equals(clock) && one.showsHeld())
+                .filter(one -> one.clock().equals(clock) && dossier.showsRunning(one))
                 .sorted(Comparator.comparingLong(Fact.Seen::sentUs))
                 .toList();
     }

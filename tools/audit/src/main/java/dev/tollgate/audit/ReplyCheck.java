@@ -36,6 +36,12 @@ final class ReplyCheck {
         List<Fact.Seen> answers =
                 dossier.exchanges.stream().filter(Fact.Seen::hasRecord).toList();
         dossier.exchanges.forEach(this::checkByItself);
+        dossier.exchanges.stream()
+                .filter(seen -> seen.showsUndecided()
+                        && answers.stream()
+                                .anyMatch(answer ->
+                                        answer.clock().equals(seen.clock()) && answer.answeredUs() < seen.sentUs()))
+                .forEach(seen -> fault(Promise.DURABILITY, seen, "read as undecided after its decision was answered"));
         for (Fact.Seen seen : answers) {
             if (seen.decision() != answers.get(0).decision()) {
                 fault(Promise.DURABILITY, seen, "got a second decision");

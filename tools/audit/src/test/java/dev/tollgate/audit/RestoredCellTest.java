@@ -10,10 +10,13 @@ import dev.tollgate.model.Event;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.Topology;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoredCellTest {
@@ -114,6 +117,43 @@ class RestoredCellTest {
         showOpenLeaseHeld(1, (int) leaseAllowanceS() + 5, 1);
 
         assertThat(story.violations()).singleElement().asString().startsWith("3: open@a is still held");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 1"})
+    void theRestoresWaitIsNoRunPastMaxRunSUnlessTimeIsPromised(double remainingS, int violations) throws IOException {
+        Topology plain = Fixtures.topology(10);
+        List<TenantLimit> limits = List.of(TenantLimit.named("*").maxRunS(2.0).build());
+        ClusterConfig limited = ClusterConfig.found(
+                new Topology(plain.sites(), plain.links(), limits),
+                Fixtures.charter(10).cells());
+        story.histories.values().forEach(history -> history.set(0, new Event.Amend(1, Story.ANY_TIME, limited)));
+        story.admit("open@a", 1);
+        story.held(Exchange.Op.SUBMIT, "open@a", 0, 10, 1);
+        restoreEast();
+        showOpenLeaseHeld(1, LEASES_END_IN_S, remainingS);
+
+        assertThat(story.violations()).hasSize(violations).allMatch(found -> found.contains("past its max_run_s"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 1"})
+    void anArchiveDoesNotKnowWhoResumedALeaseButWhoeverPromisesTimeMust(double remainingS, int violations)
+            throws IOException {
+        restoreWithAnOpenAndALateLease();
+        story.resumed(Exchange.Op.RENEW, "open@a", 1000, 1010, "second", 29.3);
+        showOpenLeaseHeld(5, 6, remainingS);
+
+        assertThat(story.violations()).hasSize(violations).allMatch(found -> found.contains("held by its submitter"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"100, 404, 0", "9000, 410, 0", "9000, 404, 1"})
+    void aLostIdThatReadsAsUndecidedAfterItsAnswerIsCaught(long atMs, int status, int violations) throws IOException {
+        restoreWithAnOpenAndALateLease();
+        story.reply(Exchange.Op.GET, "late@a", atMs, atMs + 10, status, null);
+
+        assertThat(story.violations()).hasSize(violations).allMatch(found -> found.startsWith("2: a get of late@a"));
     }
 
     private static double leaseAllowanceS() {

@@ -54,6 +54,7 @@ public final class UsageIndex implements AutoCloseable {
     private final Function<String, Event.@Nullable Admit> admissions;
     private final Supplier<List<DateCorrection>> latestCorrections;
     private final int blockSize;
+    private final boolean hasEnded;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Threads.named("usage"));
     private @Nullable AccountTable table;
 
@@ -75,6 +76,26 @@ public final class UsageIndex implements AutoCloseable {
             Function<String, Event.@Nullable Admit> admissions,
             Supplier<List<DateCorrection>> latestCorrections,
             int blockSize) {
+        this(folder, history, admissions, latestCorrections, blockSize, false);
+    }
+
+    /**
+     * For a cell that has been restored as another. Nothing will release the leases that its history leaves open, and nobody
+     * knows how long they were held. So they count until its last decision or release.
+     */
+    public static UsageIndex ofLostCell(
+            Path folder, Events history, Function<String, Event.@Nullable Admit> admissions, int blockSize) {
+        return new UsageIndex(folder, history, admissions, List::of, blockSize, true);
+    }
+
+    private UsageIndex(
+            Path folder,
+            Events history,
+            Function<String, Event.@Nullable Admit> admissions,
+            Supplier<List<DateCorrection>> latestCorrections,
+            int blockSize,
+            boolean hasEnded) {
+        this.hasEnded = hasEnded;
         this.folder = folder;
         this.history = history;
         this.admissions = admissions;

@@ -67,6 +67,32 @@ class UsageIndexTest {
     }
 
     @Test
+    void aLostCellsOpenLeasesCountOnlyUntilItsHistoryEnds(@TempDir Path another) {
+        int end = (int) history.stream()
+                .mapToLong(event -> Duration.between(at(0), event.time()).toSeconds())
+                .max()
+                .orElseThrow();
+        Map<String, Event.Admit> admissions = admissions();
+        UsageIndex.Events events =
+                (after, limit) -> history.stream().skip(after).limit(limit).toList();
+        try (UsageIndex living = index();
+                UsageIndex lost = UsageIndex.ofLostCell(another, events, admissions::get, BLOCK)) {
+            assertThat(coreHours(living, end + 1, end + 3600)).isPositive();
+            assertThat(lost.page(range(end + 1, end + 3600, 0, null), AMPLE).rows())
+                    .isEmpty();
+            assertThat(coreHours(lost, 0, end + 3600)).isCloseTo(coreHours(living, 0, end), within(1e-9));
+            assertThat(coreHours(lost, 1000, 2000)).isCloseTo(coreHours(living, 1000, 2000), within(1e-9));
+        }
+    }
+
+    private static double coreHours(UsageIndex index, int from, int to) {
+        return index.page(range(from, to, 0, null), AMPLE).rows().stream()
+                .filter(row -> row.by().equals("tenant"))
+                .mapToDouble(UsageRow::coreHours)
+                .sum();
+    }
+
+    @Test
     void coresCountWhileTheyAreHeld() {
         Map<String, Instant> since = new HashMap<>();
         Instant now = Instant.EPOCH;
@@ -262,11 +288,15 @@ class UsageIndexTest {
         return new UsageRange(at(from), at(to), List.of(Grouping.values()), limit, cursor, "team");
     }
 
-    private UsageIndex index() {
-        Map<String, Event.Admit> admissions = history.stream()
+    private Map<String, Event.Admit> admissions() {
+        return history.stream()
                 .filter(Event.Admit.class::isInstance)
                 .map(Event.Admit.class::cast)
                 .collect(Collectors.toMap(Event.Admit::id, admit -> admit));
+    }
+
+    private UsageIndex index() {
+        Map<String, Event.Admit> admissions = admissions();
         return new UsageIndex(
                 folder,
                 (after, limit) -> {
