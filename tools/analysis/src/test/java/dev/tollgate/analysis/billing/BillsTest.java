@@ -56,6 +56,33 @@ class BillsTest {
         assertThat(month.refusedPercent()).isCloseTo(50 + 50 * 0.5, within(1e-9));
     }
 
+    @Test
+    void whatAParentsBudgetRefusedIsWantedOfTheParentAndNotOfTheChild() {
+        Bills bills = bills(
+                "{'name': 'dept', 'max_daily_usd': 10}, {'name': 'ana', 'parent': 'dept', 'max_daily_usd': 12}");
+        admit(bills, "ana", 10);
+        List<Decision.Blocker> budget =
+                List.of(new Decision.Blocker(BillingPeriod.DAY.budgetName("dept"), 7_000_000, 0));
+        bills.decided(line("ana"), new Decision.Rejection("q", "over_budget", true, null, budget, ""), 0);
+
+        Totals month = bills.overMonth(
+                new ReplaySummary(2, 1, 50, 50, 0, 10, 0, 0, 0, 0, Map.of(), 0, 0, 0, null), 30, 0);
+        assertThat(month.overruns())
+                .extracting(Totals.Overrun::tenant, Totals.Overrun::wantedUsd)
+                .containsExactly(tuple("dept", 17.0));
+        assertThat(month.usd()).isCloseTo(300, within(1e-9));
+    }
+
+    @Test
+    void aReplacementPaysAndIsChargedOnlyWhatItAdds() {
+        Bills bills = bills("{'name': 'ana', 'max_daily_usd': 4}");
+        bills.decided(line("ana"), new Decision.Admission("q", placement(10), 0, 1), 4);
+
+        assertThat(bills.ended(line("ana"), placement(10), 5, true)).isEqualTo(4);
+        assertThat(bills.overMonth(new ReplaySummary(1, 1, 0, 100, 0, 4, 0, 0, 0, 0, Map.of(), 0, 0, 0, null), 30, 0))
+                .isEqualTo(new Totals(120, 0, 0, 100, List.of()));
+    }
+
     /** With $1 a day for the upkeep of copies. */
     private static Totals month(String limits) {
         Bills bills = bills(limits);
@@ -73,14 +100,21 @@ class BillsTest {
                 Estate.of(Json.parse(topology.replace('\'', '"').getBytes(StandardCharsets.UTF_8), Topology.class)));
     }
 
+    private static TraceLine line(String tenant) {
+        return new TraceLine(0, 5, Query.of("q", 5, List.of(Input.of(List.of("a"), 1, 4))).withTenant(tenant));
+    }
+
+    private static Placement placement(double usd) {
+        return new Placement(List.of(), new Placement.Reserved(Map.of("a", 4000L), Map.of()), usd);
+    }
+
     private static void admit(Bills bills, String tenant, double usd) {
         run(bills, tenant, usd, 5);
     }
 
     private static void run(Bills bills, String tenant, double usd, double doneS) {
-        Query query = Query.of("q", 5, List.of(Input.of(List.of("a"), 1, 4))).withTenant(tenant);
-        Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of("a", 4000L), Map.of()), usd);
-        TraceLine line = new TraceLine(0, 5, query);
+        Placement placement = placement(usd);
+        TraceLine line = line(tenant);
         bills.decided(line, new Decision.Admission("q", placement, 0, 1), usd);
         bills.ended(line, placement, doneS, doneS == line.runsS());
     }
