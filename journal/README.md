@@ -16,6 +16,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../README.md#known-iss
 - [Room for dashboards among waves of batch](protection.md)
 - [Fair spare, and what a new leader keeps](fair-spare.md)
 - [Preemption without revoking anything](preemption.md)
+- [Idle guarantees are lent as spare](lending-guarantees.md)
 - [Telling holders their speeds](spare-sites.md)
 - [Which holders may be slowed, and how](holders-and-speeds.md)
 - [A faster replay](replay-speed.md)
@@ -90,6 +91,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../README.md#known-iss
 - [How a relay knows that a file is whole](file-versions.md)
 - [Reading buckets with no mount](object-stores.md)
 - [Spark's shadow mode](spark-shadow.md)
+- [Three refusals in place of three guesses in Spark](spark-refusals.md)
 - [Broken reads](relay-broken-reads.md)
 - [How copies of a file are compared](comparing-copies.md)
 - [Reading a far site's files in two round trips](remote-reads.md)

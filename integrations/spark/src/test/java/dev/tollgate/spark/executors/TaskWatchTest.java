@@ -47,7 +47,7 @@ class TaskWatchTest {
         interrupted = new CountDownLatch(1);
         mayEnd = new CountDownLatch(1);
         spark = LocalSpark.start(warehouse);
-        HeldTaskSet.addTo(spark.sparkContext(), () -> {});
+        HeldTaskSet.addTo(spark.sparkContext());
     }
 
     @AfterEach
@@ -145,7 +145,7 @@ class TaskWatchTest {
     }
 
     private static Slots slots(Supplier<Duration> timeLeft) {
-        return new Slots(SITE, 1, timeLeft);
+        return new Slots(SITE, () -> 1, timeLeft);
     }
 
     private JavaFutureAction<Void> startTask(Slots slots) {
@@ -275,7 +275,7 @@ class TaskWatchTest {
     void aTaskThatWritesOnlyScratchFilesIsRunAgainAfterItsExecutorHasStoppedIt() throws Exception {
         try (Slots slots = Slots.repeatable(
                 SITE,
-                1,
+                () -> 1,
                 () -> began.getCount() == 0 && interrupted.getCount() > 0 ? Duration.ZERO : Duration.ofHours(1))) {
             JavaFutureAction<Void> job = startTask(slots);
             interrupted.await();

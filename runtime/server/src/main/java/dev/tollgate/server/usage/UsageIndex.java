@@ -87,8 +87,8 @@ public final class UsageIndex implements AutoCloseable {
      * knows how long they were held. So they count until its last decision or release.
      */
     public static UsageIndex ofLostCell(
-            Path folder, Events history, Function<String, Event.@Nullable Admit> admissions, int blockSize) {
-        return new UsageIndex(folder, history, admissions, List::of, blockSize, true);
+            Path folder, Events history, Function<String, Event.@Nullable Admit> admissions, Supplier<List<DateCorrection>> corrections, int blockSize) {
+        return new UsageIndex(folder, history, admissions, corrections, blockSize, true);
     }
 
     private UsageIndex(

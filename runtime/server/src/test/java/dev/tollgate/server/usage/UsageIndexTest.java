@@ -77,7 +77,7 @@ class UsageIndexTest {
         UsageIndex.Events events =
                 (after, limit) -> history.stream().skip(after).limit(limit).toList();
         try (UsageIndex living = index();
-                UsageIndex lost = UsageIndex.ofLostCell(another, events, admissions::get, BLOCK)) {
+                UsageIndex lost = UsageIndex.ofLostCell(another, events, admissions::get, List::of, BLOCK)) {
             assertThat(coreHours(living, end + 1, end + 3600)).isPositive();
             assertThat(lost.page(range(end + 1, end + 3600, 0, null), AMPLE).rows())
                     .isEmpty();
