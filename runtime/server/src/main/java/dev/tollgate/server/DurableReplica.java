@@ -141,13 +141,9 @@ public final class DurableReplica implements LocalReplica {
             Supplier<List<DateCorrection>> corrections = () -> earlier.dateCorrections(history);
             return new Restored(
                     events,
-<<<<<<< HEAD
-                    UsageIndex.ofLostCell(folder, events, id -> earlier.admission(history, id), UsageIndex.BLOCK_SIZE));
-=======
                     corrections,
                     UsageIndex.ofLostCell(
                             folder, events, id -> earlier.admission(history, id), corrections, UsageIndex.BLOCK_SIZE));
->>>>>>> union
         });
     }
 
