@@ -19,7 +19,7 @@ It has live deadlines, preemptible and rigid work, nested limits, archives in ob
 - Under overload, Spark moved 8 to 10 times the bytes.
 - Seed 608115 ends with a site withheld, and in seed 614272 speeds use 108% of a link.
 - With 300 sites, the loss of the busiest leader's site cost 15,994 leases.
-- Rigid work is stopped needlessly (NEW791 and NEW792). Fixes for a repeated restore and for the audit (NEW750 and NEW751) were on a branch that is lost.
+- Rigid work is stopped needlessly (NEW791 and NEW792). Fixes for a repeated restore and for the audit (NEW750 and NEW751) were on a branch that is lost, and [have been sought again](bugs/bug-GR4-lost-fixes.md).
 - Its `NoisyNeighbourIT` was loosened, and its `CrashPointsTest` failed in its last run.
 
 ## What the fixes of 0.5.0 cost

@@ -119,27 +119,17 @@ final class RestoreCommand extends ClientCommand {
         List<String> living = answered == null ? List.of() : livingCells(await(client.capacity()));
         TopologyView view =
                 living.isEmpty() ? latestInArchives(store, answered, notes.config(archive)) : await(client.topology());
+        checkRepeat(view, living, notes.heirsOf(archive), store);
         List<String> fenced = toBeFenced(view, living);
 
         long lastSeq = archive.lastSeq();
         String heir = heirIn(new Estate(view.charter()));
-        ClusterConfig planned = new Amendment(view.charter(), fenced).assign(heir, assignment(view, archive, lastSeq));
+        ClusterConfig planned = new Amendment(view.charter(), fenced).assign(heir, assignment(view, endOf(archive, lastSeq)));
         out().line("The archive of %s ends with event %,d, of %s."
                 .formatted(lost, lastSeq, archive.events(lastSeq - 1, 1).get(0).time()));
         out().lines(CellCommand.Giving.preview(
                 TopologyView.of(view.charter(), true, fenced), new Estate(planned), heir));
         tellOfUnspokenCells(new Estate(planned), fenced, heir);
-        // If a new generation is lost too, only the archive remembers it. A second cell with its number would decide
-        // its IDs again.
-        for (String earlier : notes.heirsOf(archive)) {
-            if (new Estate(view.charter()).cellIndex(earlier) == Estate.NONE
-                    && !archives.generationsOf(earlier, store).isEmpty()) {
-                throw new InvalidInputException(
-                        "CELL",
-                        "has been restored already, and " + earlier
-                                + " has run since. Start that cell, or restore it.");
-            }
-        }
         if (!accepted) {
             out().line("Nothing was changed. If " + lost
                     + " can come back, wait for it. If not, add --accept-data-loss.");
@@ -153,7 +143,8 @@ final class RestoreCommand extends ClientCommand {
                     notes.close(generation);
                 }
             }
-            return TopologyView.of(planned, true, fenced);
+            Assignment kept = assignment(view, notes.keep(archive, endOf(archive, archive.lastSeq())));
+            return TopologyView.of(new Amendment(view.charter(), fenced).assign(heir, kept), true, fenced);
         }
         await(client.request("POST", "/v1/cells/" + lost + "/fence", null, JsonNode.class));
         // The cluster may refuse the fence, and the archive must then be as it was.
@@ -162,7 +153,46 @@ final class RestoreCommand extends ClientCommand {
         // With the fence, another cell may have come to number the versions, and it may have a later one.
         view = await(client.topology());
         String path = "/v1/cells/" + heir + "?base_version=" + view.version();
-        return await(client.request("PUT", path, assignment(view, archive, archive.lastSeq()), TopologyView.class));
+        Assignment kept = assignment(view, notes.keep(archive, endOf(archive, archive.lastSeq())));
+        return await(client.request("PUT", path, kept, TopologyView.class));
+    }
+
+    /** A repeat may only finish the first run's work. Founding a cell that has run would let it decide its IDs again. */
+    private void checkRepeat(TopologyView view, List<String> living, List<String> namedHeirs, ObjectStore store)
+            throws IOException {
+        Estate estate = new Estate(view.charter());
+        Ownership.Restore first = estate.restoreOf(estate.cellIndex(lost));
+        if (first != null && estate.restoreOf(first.heir()) != null) {
+            String latest = estate.cells().get(estate.latestGenerationOf(first.heir())).name();
+            throw new InvalidInputException(
+                    "CELL", "has been restored already, and " + latest + " answers its IDs. If that is lost, restore it.");
+        }
+        // If a new generation is lost too, the archive may be all that remembers it.
+        for (String heir : namedHeirs) {
+            if (!living.contains(heir) && !archives.generationsOf(heir, store).isEmpty()) {
+                throw new InvalidInputException(
+                        "CELL",
+                        "has been restored already, and " + heir + " has run since. Start that cell, or restore it.");
+            }
+        }
+        if (first == null) {
+            return;
+        }
+        String heir = estate.cells().get(first.heir()).name();
+        if (view.fencedCells().contains(heir)) {
+            throw new InvalidInputException(
+                    "CELL",
+                    "has been restored already, as " + heir + ", which is fenced. Give its sites to another cell with 'cell move'.");
+        } else if (leasesEndInS != null && leasesEndInS != first.leasesEndInS()) {
+            throw new InvalidInputException(
+                    "--leases-end-in",
+                    "was " + first.leasesEndInS() + " when " + lost + " was restored, and a repeat cannot change it. Leave"
+                            + " it out. To shorten the wait, give it to 'cell move --to " + heir + " --from " + heir + "'.");
+        }
+    }
+
+    private ArchivedCell endOf(CellArchive archive, long lastSeq) {
+        return ArchivedCell.of(lost, archive.owner().generation(), archive.branch(), lastSeq);
     }
 
     /** The word is about the lost cell alone, but what moves also waits for the queries of any other that is fenced. */
@@ -227,7 +257,7 @@ final class RestoreCommand extends ClientCommand {
                 .toList();
     }
 
-    private Assignment assignment(TopologyView view, CellArchive archive, long lastSeq) {
+    private Assignment assignment(TopologyView view, ArchivedCell history) {
         Estate estate = new Estate(view.charter());
         int cell = estate.cellIndex(lost);
         if (cell == Estate.NONE) {
@@ -240,7 +270,7 @@ final class RestoreCommand extends ClientCommand {
                 estate.tenantsOwnedBy(cell),
                 null,
                 leasesEndInS,
-                ArchivedCell.of(lost, archive.owner().generation(), archive.branch(), lastSeq));
+                history);
     }
 
     /** A second run keeps the first one's name. */

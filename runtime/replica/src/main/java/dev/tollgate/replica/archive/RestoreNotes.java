@@ -2,6 +2,7 @@ package dev.tollgate.replica.archive;
 
 import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.TopologyView;
@@ -27,11 +28,13 @@ import java.util.stream.IntStream;
  * GENERATION/BRANCH/configs/VERSION-FENCES.json   the cluster's configuration, of which no cell may be left to give a copy
  * GENERATION/BRANCH/dates/COUNT.json             the corrections of its events' dates, which no event holds
  * GENERATION/closed                               written by a restore. The old generation fences itself on seeing it.
+ * GENERATION/kept.json                            how much of the history the first restore kept
  * GENERATION/heirs/CELL                           written by a restore before it adds that cell
  * </pre>
  */
 public final class RestoreNotes {
     private static final String CLOSED = "closed";
+    private static final String KEPT = "kept.json";
     private static final String HEIRS = "heirs/";
 
     private record Dates(List<DateCorrection> corrections) {}
@@ -75,6 +78,16 @@ public final class RestoreNotes {
         putOnce(
                 archive.prefix() + CLOSED,
                 "This generation has been restored as another cell.\n".getBytes(StandardCharsets.UTF_8));
+    }
+
+    /**
+     * Returns the part that was proposed first. A closed generation may still upload, so a restore that is run again would
+     * find more, and a new generation that had begun would have to take back a 410.
+     */
+    public ArchivedCell keep(CellArchive archive, ArchivedCell proposed) throws IOException {
+        String key = archive.prefix() + KEPT;
+        putOnce(key, Json.bytes(proposed));
+        return Json.parseReply(store.read(store.head(key)), ArchivedCell.class);
     }
 
     public void nameHeir(CellArchive archive, String cell) throws IOException {

@@ -24,12 +24,16 @@ record Report(Totals from, Totals to) {
     /** Accounts that were idle in the range give no row, but still take time. */
     private static final int MOST_ACCOUNTS_PER_ROW = 10;
 
-    /** Every account at one moment: the table at the last block before it, under what has changed since. */
-    record Totals(long timeMs, AccountTable table, long blockSeq, NavigableMap<byte[], Account> changed) {
-        static Totals of(long timeMs, AccountTable table, long blockSeq, Map<Account.Key, Account> changed) {
+    /**
+     * Every account at one moment: the table at the last block before it, under what has changed since.
+     *
+     * @param heldUntilMs until when the cores that are still held count. That is earlier only if the history has ended for good.
+     */
+    record Totals(long timeMs, long heldUntilMs, AccountTable table, long blockSeq, NavigableMap<byte[], Account> changed) {
+        static Totals of(long timeMs, long heldUntilMs, AccountTable table, long blockSeq, Map<Account.Key, Account> changed) {
             NavigableMap<byte[], Account> byName = new TreeMap<>(Arrays::compareUnsigned);
             changed.forEach((key, account) -> byName.put(AccountTable.name(key), account));
-            return new Totals(timeMs, table, blockSeq, byName);
+            return new Totals(timeMs, heldUntilMs, table, blockSeq, byName);
         }
 
         Account account(byte[] name) {
@@ -76,7 +80,7 @@ record Report(Totals from, Totals to) {
                 return new Usage.Page(sorted(rows, groupings), new Cursor(to.timeMs, last).text());
             }
             last = AccountTable.key(name);
-            UsageRow row = to.account(name).since(from.account(name), last, from.timeMs, to.timeMs);
+            UsageRow row = to.account(name).since(from.account(name), last, from.heldUntilMs, to.heldUntilMs);
             if (row != null) {
                 rows.add(row);
             }

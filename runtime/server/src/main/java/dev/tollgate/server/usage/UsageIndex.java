@@ -52,6 +52,12 @@ public final class UsageIndex implements AutoCloseable {
         List<Event> read(long after, int limit);
     }
 
+    private enum Stop {
+        TIME_IS_REACHED,
+        BLOCK_IS_FULL,
+        NO_MORE_EVENTS
+    }
+
     private final Path folder;
     private final Events history;
     private final Function<String, Event.@Nullable Admit> admissions;
@@ -165,8 +171,10 @@ public final class UsageIndex implements AutoCloseable {
                             : (Event.Amend) event(start.topologySeq()).get(0),
                     key -> accounts.account(AccountTable.name(key), start.seq()),
                     this::admission);
-            if (!fill(meter, timeMs)) {
-                return Report.Totals.of(timeMs, accounts, start.seq(), meter.accounts());
+            Stop stop = fill(meter, timeMs);
+            if (stop != Stop.BLOCK_IS_FULL) {
+                long heldUntilMs = hasEnded && stop == Stop.NO_MORE_EVENTS ? meter.mark().timeMs() : timeMs;
+                return Report.Totals.of(timeMs, heldUntilMs, accounts, start.seq(), meter.accounts());
             }
             accounts.append(
                     new AccountTable.Block(meter.mark(), eventHash(meter.mark().seq())), meter.accounts());
@@ -179,8 +187,8 @@ public final class UsageIndex implements AutoCloseable {
         return logged == null ? null : (Event.Admit) DateCorrection.apply(corrections, logged);
     }
 
-    /** Gives the meter the events before that time. True if it stops because they make a whole block. */
-    private boolean fill(Meter meter, long timeMs) {
+    /** Gives the meter the events before that time, and says why it stopped. */
+    private Stop fill(Meter meter, long timeMs) {
         long lastSeq = meter.mark().seq() + blockSize;
         while (true) {
             long after = meter.mark().seq();
@@ -188,15 +196,15 @@ public final class UsageIndex implements AutoCloseable {
             for (Event logged : page) {
                 Event event = DateCorrection.apply(corrections, logged);
                 if (event.concernsAQuery() && event.time().toEpochMilli() >= timeMs) {
-                    return false;
+                    return Stop.TIME_IS_REACHED;
                 }
                 meter.add(event);
                 if (event.seq() == lastSeq || meter.accounts().size() >= blockSize) {
-                    return true;
+                    return Stop.BLOCK_IS_FULL;
                 }
             }
             if (page.isEmpty()) {
-                return false;
+                return Stop.NO_MORE_EVENTS;
             }
         }
     }
