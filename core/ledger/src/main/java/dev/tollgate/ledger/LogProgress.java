@@ -62,7 +62,8 @@ public record LogProgress(
     LogProgress foundBehind(List<Integer> fencedCells, boolean certain) {
         return wentBack && !certain
                 ? this
-                : new LogProgress(lineage, seen, true, new Stop(lineage, fencedCells, certain), undigestedEvents, archived);
+                : new LogProgress(
+                        lineage, seen, true, new Stop(lineage, fencedCells, certain), undigestedEvents, archived);
     }
 
     LogProgress leavingUndigested(long events) {

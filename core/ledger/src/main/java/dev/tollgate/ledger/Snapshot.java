@@ -139,7 +139,17 @@ public record Snapshot(
                     ? null
                     : new Run(run.tenant().intern(), run.value(), run.cores(), run.expectedS(), run.fromMs());
             return new HeldLease(
-                    id, claims, lengthMs, deadlineMs, pinnedMs, onShare, resumption, someShares, transfer, shared, runLimitMs);
+                    id,
+                    claims,
+                    lengthMs,
+                    deadlineMs,
+                    pinnedMs,
+                    onShare,
+                    resumption,
+                    someShares,
+                    transfer,
+                    shared,
+                    runLimitMs);
         }
 
         HeldLease pinnedToItsDeadline() {

@@ -61,12 +61,13 @@ public record TermRequest(
             List<Pin> pins,
             @Nullable Long dateMs,
             List<Integer> passedOn,
- Map<Integer, Long> signedOver) {
+            Map<Integer, Long> signedOver) {
         this(leader, stamp, lapses, version, clockMs, pins, dateMs, passedOn, signedOver, false);
     }
 
     TermRequest withPins(List<Pin> others) {
-        return new TermRequest(leader, stamp, lapses, version, clockMs, others, dateMs, passedOn, signedOver, impliesShares);
+        return new TermRequest(
+                leader, stamp, lapses, version, clockMs, others, dateMs, passedOn, signedOver, impliesShares);
     }
 
     /** Enough to name it, to count its term, and to tell what ends with that. */

@@ -139,7 +139,8 @@ public record Terms(
 
         /** Whether the term and all pins have run out, which leaves only standing shares. */
         public boolean over(long clockMs) {
-            return remainingMs(clockMs) == 0 && pinnedPast(surelyPassedMs(clockMs)).equals(pinnedPast(TermRequest.FOR_EVER - 1));
+            return remainingMs(clockMs) == 0
+                    && pinnedPast(surelyPassedMs(clockMs)).equals(pinnedPast(TermRequest.FOR_EVER - 1));
         }
     }
 

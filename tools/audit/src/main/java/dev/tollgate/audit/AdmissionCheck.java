@@ -158,7 +158,9 @@ final class AdmissionCheck {
                         Timelines.Kind.RUNNING,
                         dossier.id,
                         decided.seq(),
-                        times(dossier::showsRunning, Fact.Seen::answeredUs).min().orElseThrow(),
+                        times(dossier::showsRunning, Fact.Seen::answeredUs)
+                                .min()
+                                .orElseThrow(),
                         lastSent(dossier::showsRunning),
                         Audit.expiryAllowanceS(grant.maxRunS())));
             }

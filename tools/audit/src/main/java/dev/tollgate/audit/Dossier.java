@@ -34,7 +34,8 @@ final class Dossier {
      * for it to run out, but promises no time, and knows nothing of who has resumed it.
      */
     boolean showsRunning(Fact.Seen seen) {
-        boolean mayBeFromArchive = restore != null && release == null && seen.remainingUs() == 0 && seen.resumed() == null;
+        boolean mayBeFromArchive =
+                restore != null && release == null && seen.remainingUs() == 0 && seen.resumed() == null;
         return seen.showsHeld() && !mayBeFromArchive;
     }
 }

@@ -58,9 +58,8 @@ final class RestoreCommand extends ClientCommand {
     @Option(
             names = "--leases-end-in",
             paramLabel = "S",
-            description =
-                    "Your word that no query of this cell runs for longer than this from now. What the cell owned"
-                            + " waits so long. Default: 86400, the longest lease.")
+            description = "Your word that no query of this cell runs for longer than this from now. What the cell owned"
+                    + " waits so long. Default: 86400, the longest lease.")
     @Nullable
     Integer leasesEndInS;
 
@@ -124,7 +123,8 @@ final class RestoreCommand extends ClientCommand {
 
         long lastSeq = archive.lastSeq();
         String heir = heirIn(new Estate(view.charter()));
-        ClusterConfig planned = new Amendment(view.charter(), fenced).assign(heir, assignment(view, endOf(archive, lastSeq)));
+        ClusterConfig planned =
+                new Amendment(view.charter(), fenced).assign(heir, assignment(view, endOf(archive, lastSeq)));
         out().line("The archive of %s ends with event %,d, of %s."
                 .formatted(lost, lastSeq, archive.events(lastSeq - 1, 1).get(0).time()));
         out().lines(CellCommand.Giving.preview(
@@ -163,9 +163,11 @@ final class RestoreCommand extends ClientCommand {
         Estate estate = new Estate(view.charter());
         Ownership.Restore first = estate.restoreOf(estate.cellIndex(lost));
         if (first != null && estate.restoreOf(first.heir()) != null) {
-            String latest = estate.cells().get(estate.latestGenerationOf(first.heir())).name();
+            String latest =
+                    estate.cells().get(estate.latestGenerationOf(first.heir())).name();
             throw new InvalidInputException(
-                    "CELL", "has been restored already, and " + latest + " answers its IDs. If that is lost, restore it.");
+                    "CELL",
+                    "has been restored already, and " + latest + " answers its IDs. If that is lost, restore it.");
         }
         // If a new generation is lost too, the archive may be all that remembers it.
         for (String heir : namedHeirs) {
@@ -182,12 +184,15 @@ final class RestoreCommand extends ClientCommand {
         if (view.fencedCells().contains(heir)) {
             throw new InvalidInputException(
                     "CELL",
-                    "has been restored already, as " + heir + ", which is fenced. Give its sites to another cell with 'cell move'.");
+                    "has been restored already, as " + heir
+                            + ", which is fenced. Give its sites to another cell with 'cell move'.");
         } else if (leasesEndInS != null && leasesEndInS != first.leasesEndInS()) {
             throw new InvalidInputException(
                     "--leases-end-in",
-                    "was " + first.leasesEndInS() + " when " + lost + " was restored, and a repeat cannot change it. Leave"
-                            + " it out. To shorten the wait, give it to 'cell move --to " + heir + " --from " + heir + "'.");
+                    "was " + first.leasesEndInS() + " when " + lost
+                            + " was restored, and a repeat cannot change it. Leave"
+                            + " it out. To shorten the wait, give it to 'cell move --to " + heir + " --from " + heir
+                            + "'.");
         }
     }
 

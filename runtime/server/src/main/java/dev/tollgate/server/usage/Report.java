@@ -29,8 +29,10 @@ record Report(Totals from, Totals to) {
      *
      * @param heldUntilMs until when the cores that are still held count. That is earlier only if the history has ended for good.
      */
-    record Totals(long timeMs, long heldUntilMs, AccountTable table, long blockSeq, NavigableMap<byte[], Account> changed) {
-        static Totals of(long timeMs, long heldUntilMs, AccountTable table, long blockSeq, Map<Account.Key, Account> changed) {
+    record Totals(
+            long timeMs, long heldUntilMs, AccountTable table, long blockSeq, NavigableMap<byte[], Account> changed) {
+        static Totals of(
+                long timeMs, long heldUntilMs, AccountTable table, long blockSeq, Map<Account.Key, Account> changed) {
             NavigableMap<byte[], Account> byName = new TreeMap<>(Arrays::compareUnsigned);
             changed.forEach((key, account) -> byName.put(AccountTable.name(key), account));
             return new Totals(timeMs, heldUntilMs, table, blockSeq, byName);

@@ -93,7 +93,11 @@ public final class UsageIndex implements AutoCloseable {
      * knows how long they were held. So they count until its last decision or release.
      */
     public static UsageIndex ofLostCell(
-            Path folder, Events history, Function<String, Event.@Nullable Admit> admissions, Supplier<List<DateCorrection>> corrections, int blockSize) {
+            Path folder,
+            Events history,
+            Function<String, Event.@Nullable Admit> admissions,
+            Supplier<List<DateCorrection>> corrections,
+            int blockSize) {
         return new UsageIndex(folder, history, admissions, corrections, blockSize, true);
     }
 
@@ -173,7 +177,8 @@ public final class UsageIndex implements AutoCloseable {
                     this::admission);
             Stop stop = fill(meter, timeMs);
             if (stop != Stop.BLOCK_IS_FULL) {
-                long heldUntilMs = hasEnded && stop == Stop.NO_MORE_EVENTS ? meter.mark().timeMs() : timeMs;
+                long heldUntilMs =
+                        hasEnded && stop == Stop.NO_MORE_EVENTS ? meter.mark().timeMs() : timeMs;
                 return Report.Totals.of(timeMs, heldUntilMs, accounts, start.seq(), meter.accounts());
             }
             accounts.append(

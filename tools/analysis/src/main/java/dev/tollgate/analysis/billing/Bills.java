@@ -93,7 +93,8 @@ public final class Bills {
         double billedUsd = requireNonNullElse(running.remove(line.query().id()), 0.0);
         double paidUsd = Timeliness.paidUsd(line, placement, billedUsd, doneS);
         if (billedUsd > 0 || paidUsd > 0) {
-            Sum sum = billed.computeIfAbsent(estate.rulesOf(line.query().tenant()).name(), tenant -> new Sum());
+            Sum sum =
+                    billed.computeIfAbsent(estate.rulesOf(line.query().tenant()).name(), tenant -> new Sum());
             sum.chargedUsd += billedUsd;
             sum.paidUsd += paidUsd;
             if (onTime) {

@@ -60,7 +60,8 @@ public record Hindsight(@Nullable Integer rounds, double delayS, double slotS) {
 
     public Bound bound(Estate estate, List<TraceLine> offers, Progress progress) {
         Bids maker = new Bids(estate, delayS);
-        Bid[] bids = bidsOf(offers.stream().map(line -> line.withWaitLeft(estate)).toList(), maker);
+        Bid[] bids =
+                bidsOf(offers.stream().map(line -> line.withWaitLeft(estate)).toList(), maker);
         long cellsPerSlot = (maker.routes().size() + 1L) * estate.siteCount() + 4L * estate.resourceCount();
         Slots slots = Slots.covering(List.of(bids), slotS, (int) (MOST_CELLS / cellsPerSlot));
         Market market = new Market(estate, slots, bids, maker.routes());

@@ -124,7 +124,8 @@ public final class Comparison {
     public @Nullable Double tracesPerMonth(List<Recording.Run> runs) {
         Arrivals arrivals = new Arrivals();
         trace.forEach(line -> arrivals.add(line.atS()));
-        double usd = runs.stream().mapToDouble(run -> run.summary().paidUsd()).max().orElseThrow();
+        double usd =
+                runs.stream().mapToDouble(run -> run.summary().paidUsd()).max().orElseThrow();
         double largestUsd =
                 runs.stream().mapToDouble(Recording.Run::largestUsd).max().orElseThrow();
         if (!arrivals.bearAMonth(usd, largestUsd)) {

@@ -58,15 +58,15 @@ class BillsTest {
 
     @Test
     void whatAParentsBudgetRefusedIsWantedOfTheParentAndNotOfTheChild() {
-        Bills bills = bills(
-                "{'name': 'dept', 'max_daily_usd': 10}, {'name': 'ana', 'parent': 'dept', 'max_daily_usd': 12}");
+        Bills bills =
+                bills("{'name': 'dept', 'max_daily_usd': 10}, {'name': 'ana', 'parent': 'dept', 'max_daily_usd': 12}");
         admit(bills, "ana", 10);
         List<Decision.Blocker> budget =
                 List.of(new Decision.Blocker(BillingPeriod.DAY.budgetName("dept"), 7_000_000, 0));
         bills.decided(line("ana"), new Decision.Rejection("q", "over_budget", true, null, budget, ""), 0);
 
-        Totals month = bills.overMonth(
-                new ReplaySummary(2, 1, 50, 50, 0, 10, 0, 0, 0, 0, Map.of(), 0, 0, 0, null), 30, 0);
+        Totals month =
+                bills.overMonth(new ReplaySummary(2, 1, 50, 50, 0, 10, 0, 0, 0, 0, Map.of(), 0, 0, 0, null), 30, 0);
         assertThat(month.overruns())
                 .extracting(Totals.Overrun::tenant, Totals.Overrun::wantedUsd)
                 .containsExactly(tuple("dept", 17.0));
@@ -101,7 +101,8 @@ class BillsTest {
     }
 
     private static TraceLine line(String tenant) {
-        return new TraceLine(0, 5, Query.of("q", 5, List.of(Input.of(List.of("a"), 1, 4))).withTenant(tenant));
+        return new TraceLine(
+                0, 5, Query.of("q", 5, List.of(Input.of(List.of("a"), 1, 4))).withTenant(tenant));
     }
 
     private static Placement placement(double usd) {
