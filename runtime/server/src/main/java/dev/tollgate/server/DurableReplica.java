@@ -142,7 +142,7 @@ public final class DurableReplica implements LocalReplica {
             return new Restored(
                     events,
                     corrections,
-                    new UsageIndex(
+                    UsageIndex.ofLostCell(
                             folder, events, id -> earlier.admission(history, id), corrections, UsageIndex.BLOCK_SIZE));
         });
     }

@@ -52,11 +52,18 @@ public final class UsageIndex implements AutoCloseable {
         List<Event> read(long after, int limit);
     }
 
+    private enum Stop {
+        TIME_IS_REACHED,
+        BLOCK_IS_FULL,
+        NO_MORE_EVENTS
+    }
+
     private final Path folder;
     private final Events history;
     private final Function<String, Event.@Nullable Admit> admissions;
     private final Supplier<List<DateCorrection>> latestCorrections;
     private final int blockSize;
+    private final boolean hasEnded;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Threads.named("usage"));
     private @Nullable AccountTable table;
 
@@ -78,6 +85,30 @@ public final class UsageIndex implements AutoCloseable {
             Function<String, Event.@Nullable Admit> admissions,
             Supplier<List<DateCorrection>> latestCorrections,
             int blockSize) {
+        this(folder, history, admissions, latestCorrections, blockSize, false);
+    }
+
+    /**
+     * For a cell that has been restored as another. Nothing will release the leases that its history leaves open, and nobody
+     * knows how long they were held. So they count until its last decision or release.
+     */
+    public static UsageIndex ofLostCell(
+            Path folder,
+            Events history,
+            Function<String, Event.@Nullable Admit> admissions,
+            Supplier<List<DateCorrection>> corrections,
+            int blockSize) {
+        return new UsageIndex(folder, history, admissions, corrections, blockSize, true);
+    }
+
+    private UsageIndex(
+            Path folder,
+            Events history,
+            Function<String, Event.@Nullable Admit> admissions,
+            Supplier<List<DateCorrection>> latestCorrections,
+            int blockSize,
+            boolean hasEnded) {
+        this.hasEnded = hasEnded;
         this.folder = folder;
         this.history = history;
         this.admissions = admissions;
@@ -144,8 +175,11 @@ public final class UsageIndex implements AutoCloseable {
                             : (Event.Amend) event(start.topologySeq()).get(0),
                     key -> accounts.account(AccountTable.name(key), start.seq()),
                     this::admission);
-            if (!fill(meter, timeMs)) {
-                return Report.Totals.of(timeMs, accounts, start.seq(), meter.accounts());
+            Stop stop = fill(meter, timeMs);
+            if (stop != Stop.BLOCK_IS_FULL) {
+                long heldUntilMs =
+                        hasEnded && stop == Stop.NO_MORE_EVENTS ? meter.mark().timeMs() : timeMs;
+                return Report.Totals.of(timeMs, heldUntilMs, accounts, start.seq(), meter.accounts());
             }
             accounts.append(
                     new AccountTable.Block(meter.mark(), eventHash(meter.mark().seq())), meter.accounts());
@@ -158,8 +192,8 @@ public final class UsageIndex implements AutoCloseable {
         return logged == null ? null : (Event.Admit) DateCorrection.apply(corrections, logged);
     }
 
-    /** Gives the meter the events before that time. True if it stops because they make a whole block. */
-    private boolean fill(Meter meter, long timeMs) {
+    /** Gives the meter the events before that time, and says why it stopped. */
+    private Stop fill(Meter meter, long timeMs) {
         long lastSeq = meter.mark().seq() + blockSize;
         while (true) {
             long after = meter.mark().seq();
@@ -167,15 +201,15 @@ public final class UsageIndex implements AutoCloseable {
             for (Event logged : page) {
                 Event event = DateCorrection.apply(corrections, logged);
                 if (event.concernsAQuery() && event.time().toEpochMilli() >= timeMs) {
-                    return false;
+                    return Stop.TIME_IS_REACHED;
                 }
                 meter.add(event);
                 if (event.seq() == lastSeq || meter.accounts().size() >= blockSize) {
-                    return true;
+                    return Stop.BLOCK_IS_FULL;
                 }
             }
             if (page.isEmpty()) {
-                return false;
+                return Stop.NO_MORE_EVENTS;
             }
         }
     }
