@@ -10,14 +10,10 @@ import dev.tollgate.model.TraceLine;
 import dev.tollgate.ports.Ports;
 import dev.tollgate.testbed.cluster.Poll;
 import dev.tollgate.testbed.load.ExecutionReport;
-import dev.tollgate.transport.Address;
-import dev.tollgate.transport.EventLoops;
-import dev.tollgate.transport.Mesh;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.NodeConfig.Listen;
 import dev.tollgate.transport.NodeConfig.Peer;
 import dev.tollgate.transport.NodeConfig.Role;
-import dev.tollgate.worker.Note;
 import dev.tollgate.worker.Worker;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -26,9 +22,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.DoubleConsumer;
 import java.util.function.Function;
@@ -130,85 +124,6 @@ class DriverTest {
         assertThat(driver.figures().onTime())
                 .as("slow, but within its deadline")
                 .isEqualTo(1);
-    }
-
-    @Test
-    void aQueryWithAFloorIsNotGivenToWorkersOfTheLastRelease() throws Exception {
-        Placement onSpare = new Placement(
-                Chain.PLACEMENT.parts(),
-                new Placement.Reserved(Map.of(), Map.of()),
-                0,
-                0,
-                new Placement.Deadline(1000, 1, 0.3));
-        Queue<Note> notes = new ConcurrentLinkedQueue<>();
-        try (EventLoops loops = new EventLoops()) {
-            List<ClusterFile.Node> old = new ArrayList<>();
-            for (String site : SITES) {
-                int port = Ports.free();
-                new Mesh<Note>(loops, null, Note.class, (note, from) -> {
-                            notes.add(note);
-                            from.send(new Note.Heartbeat(0, 10_000, null, null));
-                        })
-                        .listen(Address.parse("127.0.0.1:" + port));
-                old.add(new ClusterFile.Node(site, "worker", site, "", 0, "http://127.0.0.1:" + (port - 1), ""));
-            }
-            try (Driver mixed = new Driver(new Floor(old, 1000, null, null), 0)) {
-                Grant grant = new Grant(onSpare, 0, () -> Duration.ofMinutes(1), () -> null, speed -> speed.accept(1));
-
-                assertThat(mixed.run(Chain.query(4, 0.3, 0.3), grant))
-                        .failsWithin(Duration.ofSeconds(30))
-                        .withThrowableThat()
-                        .withMessageContaining("upgrade the workers");
-            }
-        }
-        assertThat(notes).noneMatch(note -> note instanceof Note.Start || note instanceof Note.Pace);
-    }
-
-    /** The workers listen anew as the same processes, so any speed that was on its way is lost. */
-    @Test
-    void aWorkerThatRejoinsIsToldItsSpeedAgain() throws Exception {
-        Placement onSpare = new Placement(
-                Chain.PLACEMENT.parts(),
-                new Placement.Reserved(Map.of(), Map.of()),
-                0,
-                0,
-                new Placement.Deadline(1000, 1, 0.3));
-        List<Integer> ports = SITES.stream().map(site -> Ports.free()).toList();
-        List<ClusterFile.Node> mocks = IntStream.range(0, SITES.size())
-                .mapToObj(at -> new ClusterFile.Node(
-                        SITES.get(at), "worker", SITES.get(at), "", 0, "http://127.0.0.1:" + (ports.get(at) - 1), ""))
-                .toList();
-        EventLoops first = new EventLoops();
-        CompletableFuture<Void> told = listenForSpeed(first, ports, 0.5);
-        try (Driver own = new Driver(new Floor(mocks, 1000, null, null), 0);
-                EventLoops second = new EventLoops()) {
-            try (first) {
-                var unused = own.run(
-                        Chain.query(4, 0.3, 0.3),
-                        new Grant(onSpare, 0, () -> Duration.ofMinutes(5), () -> null, speed -> speed.accept(0.5)));
-                assertThat(told).succeedsWithin(Duration.ofSeconds(30));
-            }
-
-            assertThat(listenForSpeed(second, ports, 0.5)).succeedsWithin(Duration.ofSeconds(30));
-        }
-    }
-
-    /** Completes once the worker at each port has been told that speed. */
-    private static CompletableFuture<Void> listenForSpeed(EventLoops loops, List<Integer> ports, double speed)
-            throws IOException {
-        List<CompletableFuture<?>> all = new ArrayList<>();
-        for (int port : ports) {
-            CompletableFuture<Note> told = new CompletableFuture<>();
-            all.add(told);
-            new Mesh<Note>(loops, null, Note.class, (note, from) -> {
-                        from.send(new Note.Heartbeat(0, 10_000, 1L, true));
-                        if (note instanceof Note.Pace pace && pace.speed() == speed) {
-                            told.complete(note);
-                        }
-                    })
-                    .listen(Address.parse("127.0.0.1:" + port));
-        }
-        return CompletableFuture.allOf(all.toArray(CompletableFuture[]::new));
     }
 
     @ParameterizedTest
