@@ -1,7 +1,7 @@
 # Three refusals in place of three guesses in Spark
 
 The extension guessed where a model's save ended, which plans would later be sampled, and through which classes a program would write. Each fix left a smaller bug, and seven were still open.
-Now it refuses each case before anything changes, and names the remedy. Its main sources went from 13,450 lines to 12,698. The options below lost by argument, and none was built.
+Now it refuses each case before anything changes, and names the remedy. Its main sources went from 13,450 lines to 12,775. The options below lost by argument, and none was built.
 
 ## Saved models
 
