@@ -9,12 +9,7 @@ A developer that was a model found it while fixing [NEW2264](bug-NEW2264-own-cod
 **Why the extension cannot refuse the call.** The driver's own `Files.write`, or a Python program's `open`, makes no call that the extension sees, and can come before it is loaded.
 A `SecurityManager` would cover only Java, and cannot be installed from JDK 18 on without an option. Only the host can refuse, by a read-only mount. A scan of another copy than the driver's notices the difference, and fails.
 
-<<<<<<< HEAD:journal/bugs/bug-NEW2361-java-io-changes-one-copy.md
 **Fix.** The extension can still see whether the host would refuse. [No driver or executor starts where it could write such a folder](../spark-refusals.md#copies).
-`GuardedFileSystems` and its hook in each task had 199 lines. The plugin and its checks have 208, so this cure is no shorter.
-=======
-**Fix.** The extension can still see whether the host would refuse. [No driver or executor starts where it could write such a folder](spark-refusals.md#copies).
 `GuardedFileSystems` and its hook in each task had 199 lines. The plugin and its checks have 282, so this cure is longer.
->>>>>>> c-spark:journal/bug-NEW2361-java-io-changes-one-copy.md
 
 **Tests.** `Copies`, in `testing/spark/run sessions`, fails without the check. In `safety`, it tries five ways to write, on the driver and in a task. `ReadOnlyCopiesTest` and `MountsTest` have its cases.

@@ -16,10 +16,6 @@ A developer that was a model saw the first on real processes, in the `safety` tr
 **What lost,** by argument. To refuse the session would stop every program on a vendor's final class, and Spark's own early instances cannot be told from a program's.
 A wrapper around a final class would fail each cast to it, and stay in Hadoop's cache once closed. A Java agent could guard them all, but needs a new option on every driver and executor.
 
-<<<<<<< HEAD:journal/bugs/bug-NEW2371-unguarded-file-systems.md
-**Fix.** [No driver or executor starts where it could write such a folder](../spark-refusals.md#copies), so a file system's class no longer matters. The guard is gone: 199 lines, for 208 new ones.
-=======
-**Fix.** [No driver or executor starts where it could write such a folder](spark-refusals.md#copies), so a file system's class no longer matters. The guard is gone: 199 lines, for 282 new ones.
->>>>>>> c-spark:journal/bug-NEW2371-unguarded-file-systems.md
+**Fix.** [No driver or executor starts where it could write such a folder](../spark-refusals.md#copies), so a file system's class no longer matters. The guard is gone: 199 lines, for 282 new ones.
 
 **Tests.** `Copies`, in `testing/spark/run sessions`, fails without the check. In `safety`, it tries five ways to write, on the driver and in a task. `ReadOnlyCopiesTest` and `MountsTest` have its cases.
