@@ -79,7 +79,8 @@ class RecentReadsTest {
             charged -= haveEnded ? reads.end(ahead, 0) : 0;
         }
         for (int file = 0; file < 500; file++) {
-            charged -= reads.end(read(reads, "file" + file, 10, 7, 500 * ALLOWANCE), 0);
+            RecentReads.Sent rest = read(reads, "file" + file, 10, 7, 500 * ALLOWANCE);
+            charged -= reads.end(rest, 0);
         }
 
         assertThat(charged).isEqualTo(500 * 100);
