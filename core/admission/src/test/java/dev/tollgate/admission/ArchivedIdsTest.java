@@ -3,6 +3,7 @@ package dev.tollgate.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.ledger.ArchiveMark;
+import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
@@ -12,6 +13,7 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The leader's part in leaving settled IDs to the archive. */
@@ -41,14 +43,15 @@ class ArchivedIdsTest {
                 ClusterConfig.found(TOPOLOGY).foundedAt(FeatureLevel.THREE),
                 FirstCopyPricing.POLICY,
                 LeaseMemory.UNBOUNDED);
-        for (int place = 0; place < 1000; place++) {
-            cell.submit(place / 1000.0, query("q" + place), 0);
-        }
-        cell.runUntil(3);
+        cell.inherit(IntStream.range(0, 10_000)
+                .mapToObj(place -> new Entry.Cancel("q" + place))
+                .toArray(Entry[]::new));
+        cell.runUntil(0.3);
         cell.uploaded = new ArchiveMark(0, 1000);
 
         cell.leader.request(new Request.RaiseFeatureLevel(FeatureLevel.FIVE), unheard -> {}, cell.now());
-        cell.runUntil(3.2);
+        cell.runUntil(0.5);
+        assertThat(cell.ledger().estate().hasLevel(FeatureLevel.FIVE)).isTrue();
         assertThat(cell.ledger().progress().undigestedEvents()).isPositive();
         assertThat(cell.ledger().progress().archived()).isNull();
         cell.runUntil(6);

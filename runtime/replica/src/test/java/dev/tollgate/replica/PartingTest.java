@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.Totals;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
@@ -115,14 +117,18 @@ class PartingTest {
     @Test
     void aHistoryThatPartedUnderTheLastReleaseIsReplacedAfterTheUpgrade() throws Exception {
         try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0)) {
-            cell.refound(config -> config.foundedAt(FeatureLevel.THREE));
-            cell.startAll().admit("q", 2);
-            cell.awaitAgreement();
-            int parted = (cell.leader() + 1) % 3;
-            recordEveryEndingAsCancelled(cell.get(parted));
-            cell.ask(new Request.Complete("q0", null, null));
+            OldRelease old = new OldRelease(cell.foundedAt(FeatureLevel.THREE), 3, 0);
+            List<Decision> admitted = List.of(Samples.admission("q0"), Samples.admission("q1"));
+            for (String id : List.of("q0", "q1")) {
+                old.apply(new Entry.Admit(Samples.query(id), Samples.admission(id)));
+            }
+            Consensus parted = old.replicas.get((old.replicas.indexOf(old.leader) + 1) % 3);
+            recordEveryEndingAsCancelled(Internals.read(Internals.read(parted, "engine"), "machine"));
+            old.apply(new Entry.Complete("q0", null));
+            old.checkpoint(40_000, 0, 1, 2);
+            old.stop();
 
-            cell.ask(new Request.RaiseFeatureLevel(FeatureLevel.LATEST));
+            cell.startAll();
 
             // After an election, the parted replica may be the one that leads.
             cell.mayPart.addAll(List.of(0, 1, 2));
@@ -135,7 +141,7 @@ class PartingTest {
                             .count()
                     == 1);
             cell.awaitAgreement();
-            cell.assertKeeps(cell.admitted());
+            cell.assertKeeps(admitted);
         }
     }
 
@@ -218,8 +224,12 @@ class PartingTest {
     }
 
     private static void changeDigest(Replica replica) throws Exception {
-        Object writer = Internals.read(ledgerOf(replica), "events");
-        synchronized (Internals.division(replica).getStateMachine()) {
+        recordEveryEndingAsCancelled(Internals.division(replica).getStateMachine());
+    }
+
+    private static void recordEveryEndingAsCancelled(Object machine) throws Exception {
+        Object writer = Internals.read(Internals.read(Internals.read(machine, "state"), "ledger"), "events");
+        synchronized (machine) {
             Internals.field(writer, "digest").setLong(writer, 1);
         }
     }

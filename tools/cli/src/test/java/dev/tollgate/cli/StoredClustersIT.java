@@ -88,6 +88,10 @@ class StoredClustersIT {
                                     == FeatureLevel.LATEST))
                     .as("the feature level rises")
                     .isTrue();
+            awaitSegments(cluster);
+            eventsReadTheSame();
+            held.clear();
+            recordsReadTheSame();
             List<String> sites =
                     call("GET", "/v1/topology", "").at("/topology/sites").findValuesAsText("name");
             nothingIsOverbooked(sites);
@@ -95,6 +99,9 @@ class StoredClustersIT {
             held.forEach(this::complete);
             completeReplaced();
             allCapacityReturns(sites);
+            try (Stream<Path> nodes = Files.list(folder.resolve("data"))) {
+                assertThat(nodes).as("replicas that parted").noneMatch(node -> Files.exists(node.resolve("parted")));
+            }
         }
     }
 
@@ -135,6 +142,25 @@ class StoredClustersIT {
                 nodes.stream().filter(node -> node.role().equals("replica")).toList();
         cluster.awaitReady(replicas);
         url = replicas.get(0).url();
+    }
+
+    /** From then on, the old events are read from their copies. */
+    private void awaitSegments(LocalCluster cluster) throws IOException, InterruptedException {
+        for (Node node : cluster.nodes().serving()) {
+            if (node.role().equals("replica") && CELLS.contains(node.cell())) {
+                HttpRequest metrics = HttpRequest.newBuilder(URI.create(node.url() + "/metrics"))
+                        .build();
+                assertThat(Poll.until(Duration.ofMinutes(1), () -> {
+                            String text = http.sendAsync(metrics, HttpResponse.BodyHandlers.ofString())
+                                    .join()
+                                    .body();
+                            return text.contains("history_unmigrated_events 0.0")
+                                    && !text.contains("history_segments 0.0");
+                        }))
+                        .as("%s has its history in segments", node.name())
+                        .isTrue();
+            }
+        }
     }
 
     private void eventsReadTheSame() throws IOException {
