@@ -3,7 +3,6 @@ package dev.tollgate.ledger;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.GuaranteeRaise;
@@ -125,12 +124,7 @@ final class Accounts {
         return capacityInForce.toArray();
     }
 
-    LedgerView books(
-            long clockMs,
-            int liveLeases,
-            int replacedLeases,
-            LogProgress progress,
-            List<DateCorrection> dateCorrections) {
+    LedgerView books(long clockMs, int liveLeases, int replacedLeases, LogProgress progress, EventDates dates) {
         return new LedgerView(
                 estate,
                 cell,
@@ -146,7 +140,7 @@ final class Accounts {
                 progress,
                 custody,
                 raises,
-                dateCorrections);
+                dates);
     }
 
     /** Without what the checkpoints of some release lacked, and a restore could only guess. */

@@ -3,7 +3,9 @@ package dev.tollgate.ledger;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Problem;
 import dev.tollgate.model.Query;
@@ -53,6 +55,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.SignOver.class, name = "sign_over"),
     @JsonSubTypes.Type(value = Entry.DayBegun.class, name = "day_begun"),
     @JsonSubTypes.Type(value = Entry.DateProven.class, name = "date_proven"),
+    @JsonSubTypes.Type(value = Entry.TimeStated.class, name = "time_stated"),
     @JsonSubTypes.Type(value = Entry.Note.class, name = "note")
 })
 public sealed interface Entry {
@@ -223,6 +226,24 @@ public sealed interface Entry {
 
     /** What the leader can prove of the date. From the first of these on, nothing else moves a budget's day. */
     record DateProven(ProvenDate date) implements Entry {}
+
+    /**
+     * What the leader knows of the time that has passed, for reports. It is of {@link Capability#STATED_TIME}.
+     *
+     * @param resumes the cell serves again, after an election or a pause of its leader
+     * @param stepMs how much further the log's date has moved than the leader's monotonic clock
+     * @param resumedAtMs when it last resumed, in the dates of the log before that, by an agent's monotonic clock
+     * @param marks while the date is unknown: this batch's date, on the clocks of some agents
+     * @param guessed for the first statement: the leader's {@link EventDates#corrections}
+     */
+    record TimeStated(
+            boolean resumes,
+            long stepMs,
+            @Nullable Long resumedAtMs,
+            boolean knowsDate,
+            List<ProvenDate.Anchor> marks,
+            List<DateCorrection> guessed)
+            implements Entry {}
 
     /** Every cell has begun this day, so none can spend in an earlier one what the release of its bills frees. */
     record DayBegun(long day) implements Entry {}

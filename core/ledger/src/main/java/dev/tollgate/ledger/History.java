@@ -1,5 +1,6 @@
 package dev.tollgate.ledger;
 
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Event;
 import java.time.Instant;
 import java.util.List;
@@ -8,6 +9,9 @@ import java.util.Optional;
 /** Where the ledger keeps its events for ever. {@link #find} follows from the admit, reject and release events. */
 public interface History extends Decisions {
     void append(Event event);
+
+    /** A leader's statement has changed what is known of the time. It comes before the later events of its batch. */
+    default void redated(Chronology before, Chronology after) {}
 
     /**
      * Events of earlier batches, from that one back towards the first. It may give fewer than it has. Only a ledger from before

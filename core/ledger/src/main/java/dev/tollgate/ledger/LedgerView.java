@@ -2,7 +2,6 @@ package dev.tollgate.ledger;
 
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Capability;
-import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.GuaranteeRaise;
 import dev.tollgate.model.Resource;
@@ -34,7 +33,7 @@ public record LedgerView(
         LogProgress progress,
         Custody custody,
         List<GuaranteeRaise> raises,
-        List<DateCorrection> dateCorrections) {
+        EventDates dates) {
     /** A version that this cell never saw may have raised a capacity, and the next lowered it again. */
     public static boolean mayBeLowered(int resource, Estate before, Estate after) {
         long version = before.charter().version();

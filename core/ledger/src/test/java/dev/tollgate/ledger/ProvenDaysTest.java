@@ -8,8 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.TenantLimit;
-import dev.tollgate.testing.KnownBug;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -74,46 +72,7 @@ class ProvenDaysTest {
         cells.dateMs = 5 * DAY_MS;
         prove(5, 5);
 
-        assertThat(cells.ledger.books().dateCorrections()).endsWith(new DateCorrection(0, early, -30 * DAY_MS));
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {40, 11})
-    void aStepToTheOtherSitesDateCorrectsAFounderThatWasBehindAndAPauseDoesNot(int day) {
-        cells = new TwoCells(FeatureLevel.FOUR);
-        cells.dateMs = 10 * DAY_MS;
-        prove(10, 40);
-        spend("early", 1);
-        List<DateCorrection> expected = new ArrayList<>(cells.ledger.books().dateCorrections());
-        if (day == 40) {
-            expected.add(new DateCorrection(0, cells.ledger.books().lastSeq(), 30 * DAY_MS));
-        }
-
-        cells.dateMs = day * DAY_MS;
-        prove(day, day == 40 ? 40 : 41);
-
-        assertThat(cells.ledger.books().dateCorrections()).isEqualTo(expected);
-    }
-
-    @Test
-    @KnownBug("NEW2493")
-    void aFounderThatWasBehindIsCorrectedThoughItIsSetRightInTwoSteps() {
-        cells = new TwoCells(FeatureLevel.FOUR);
-        cells.dateMs = 10 * DAY_MS;
-        prove(10, 40);
-        spend("early", 1);
-        long early = cells.ledger.books().lastSeq();
-
-        for (int day = 39; day <= 40; day++) {
-            cells.dateMs = day * DAY_MS;
-            prove(day, 40);
-        }
-
-        assertThat(cells.ledger.books().dateCorrections().stream()
-                        .filter(correction -> correction.afterSeq() < early)
-                        .mapToLong(DateCorrection::byMs)
-                        .sum())
-                .isEqualTo(30 * DAY_MS);
+        assertThat(cells.ledger.books().dates().corrections()).endsWith(new DateCorrection(0, early, -30 * DAY_MS));
     }
 
     @Test

@@ -122,6 +122,9 @@ public enum Capability {
     /** Usage is summed by the values of labels. */
     LABEL_USAGE(FeatureLevel.FIVE),
 
+    /** The leader logs its cell's outages and the steps of its date, so that reports need not infer them. */
+    STATED_TIME(FeatureLevel.FIVE),
+
     /** A cell may remove a voter, and add a standby in its place. */
     STANDBYS(FeatureLevel.FIVE),
 

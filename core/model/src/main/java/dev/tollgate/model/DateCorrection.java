@@ -10,11 +10,16 @@ import java.util.List;
 public record DateCorrection(long afterSeq, long lastSeq, long byMs) {
     /** A query's event, at the time that all of the corrections give it. Any other event is returned as it is. */
     public static Event apply(List<DateCorrection> corrections, Event event) {
+        long byMs = byMs(corrections, event.seq());
+        return byMs == 0 ? event : at(event.time().plusMillis(byMs), event);
+    }
+
+    public static long byMs(List<DateCorrection> corrections, long seq) {
         long byMs = 0;
         for (DateCorrection one : corrections) {
-            byMs += one.afterSeq < event.seq() && event.seq() <= one.lastSeq ? one.byMs : 0;
+            byMs += one.afterSeq < seq && seq <= one.lastSeq ? one.byMs : 0;
         }
-        return byMs == 0 ? event : at(event.time().plusMillis(byMs), event);
+        return byMs;
     }
 
     private static Event at(Instant time, Event event) {

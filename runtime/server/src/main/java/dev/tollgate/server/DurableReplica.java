@@ -9,8 +9,8 @@ import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.CapacityView.ReplicaView;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.HeapShare;
@@ -54,11 +54,7 @@ public final class DurableReplica implements LocalReplica {
         this.replica = replica;
         dataDir = Path.of(requireNonNull(config.dataDir()));
         usage = new UsageIndex(
-                dataDir.resolve("usage"),
-                replica::events,
-                replica::admission,
-                this::dateCorrections,
-                UsageIndex.BLOCK_SIZE);
+                dataDir.resolve("usage"), replica::events, replica::admission, this::chronology, UsageIndex.BLOCK_SIZE);
         replica.onHistoryReplaced(usage::forget);
         usage.start(() -> replica.obstacle() == null && replica.ledger() != null);
     }
@@ -122,9 +118,9 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
-    public List<DateCorrection> dateCorrections() {
+    public Chronology chronology() {
         LedgerView view = replica.ledger();
-        return view == null ? List.of() : view.dateCorrections();
+        return view == null ? Chronology.NONE : view.dates().chronology();
     }
 
     @Override
@@ -138,12 +134,12 @@ public final class DurableReplica implements LocalReplica {
             EarlierGenerations earlier = replica.earlierGenerations();
             UsageIndex.Events events = (after, limit) -> earlier.events(history, after, limit);
             Path folder = dataDir.resolve("usage-" + history.generation());
-            Supplier<List<DateCorrection>> corrections = () -> earlier.dateCorrections(history);
+            Supplier<Chronology> dates = () -> earlier.chronology(history);
             return new Restored(
                     events,
-                    corrections,
+                    dates,
                     UsageIndex.ofLostCell(
-                            folder, events, id -> earlier.admission(history, id), corrections, UsageIndex.BLOCK_SIZE));
+                            folder, events, id -> earlier.admission(history, id), dates, UsageIndex.BLOCK_SIZE));
         });
     }
 
@@ -235,11 +231,11 @@ public final class DurableReplica implements LocalReplica {
         restored.values().forEach(history -> history.sums.close());
     }
 
-    private record Restored(UsageIndex.Events history, Supplier<List<DateCorrection>> corrections, UsageIndex sums)
+    private record Restored(UsageIndex.Events history, Supplier<Chronology> dates, UsageIndex sums)
             implements HistoryReader {
         @Override
-        public List<DateCorrection> dateCorrections() {
-            return corrections.get();
+        public Chronology chronology() {
+            return dates.get();
         }
 
         @Override

@@ -4,6 +4,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.ArchivedCell;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Decision;
@@ -108,8 +109,8 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
     }
 
     @Override
-    public List<DateCorrection> dateCorrections() {
-        return corrections;
+    public Chronology chronology() {
+        return new Chronology(corrections, List.of(), List.of(), List.of());
     }
 
     @Override

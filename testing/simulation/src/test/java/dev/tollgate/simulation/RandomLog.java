@@ -92,6 +92,14 @@ final class RandomLog {
             return List.of(new Entry.OpenShares(estate.charter().version(), limits));
         } else if (estate.has(Capability.ARCHIVE) && oneIn(25)) {
             return List.of(oneIn(2) ? new Entry.DigestOldEvents(100) : archive(books));
+        } else if (estate.has(Capability.STATED_TIME) && oneIn(25)) {
+            return List.of(new Entry.TimeStated(
+                    oneIn(2),
+                    oneIn(2) ? 0 : random.nextLong(-1L << 30, 1L << 30),
+                    oneIn(2) ? null : dateMs + random.nextInt(1 << 20),
+                    oneIn(3),
+                    List.of(new ProvenDate.Anchor(1, step, DateBounds.ofMs(dateMs))),
+                    List.of()));
         } else if (oneIn(15)) {
             return Collections.nCopies(oneIn(40) ? 400 : oneIn(4) ? 8 : 1, new Entry.Tick(Ledger.MAX_TICK_MS));
         }

@@ -5,7 +5,7 @@ import static dev.tollgate.client.BlockingClient.await;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.CapacityView.CellView;
-import dev.tollgate.model.DateCorrection;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.InvalidInputException;
 import java.time.Instant;
@@ -24,7 +24,7 @@ record CellHistories(TollgateClient client, List<String> leftOut, Terminal messa
     private static final int GLANCE = 50;
 
     /** A leader of release 0.4.0 gives no date. */
-    record Dated(@Nullable Instant now, @Nullable List<DateCorrection> dateCorrections) {}
+    record Dated(@Nullable Instant now) {}
 
     void forEachCell(Consumer<CellView> read) {
         forEachCell(cell -> {}, read);
@@ -56,38 +56,37 @@ record CellHistories(TollgateClient client, List<String> leftOut, Terminal messa
     Instant now() {
         return await(client.capacity()).cells().stream()
                 .filter(cell -> cell.reachable() && !cell.fenced() && !leftOut.contains(cell.name()))
-                .map(cell -> dated(cell).now())
+                .map(cell -> header(cell, Dated.class).now())
                 .filter(Objects::nonNull)
                 .max(Comparator.naturalOrder())
                 .orElseGet(Instant::now);
     }
 
-    private Dated dated(CellView cell) {
-        return await(client.request(
-                "GET", "/v1/events?limit=1&after=" + cell.seq() + "&cell=" + cell.name(), null, Dated.class));
+    Chronology chronology(CellView cell) {
+        return header(cell, Chronology.class);
+    }
+
+    private <T> T header(CellView cell, Class<T> part) {
+        return await(
+                client.request("GET", "/v1/events?limit=1&after=" + cell.seq() + "&cell=" + cell.name(), null, part));
     }
 
     /** Gives the events from one time until another, with their dates corrected. */
-    void readBetween(CellView cell, Instant start, Instant end, Consumer<Event> each) {
-        List<DateCorrection> corrections =
-                Objects.requireNonNullElse(dated(cell).dateCorrections(), List.of());
+    void readBetween(CellView cell, Chronology chronology, Instant start, Instant end, Consumer<Event> each) {
         read(
                 cell,
-                lastSeqBefore(cell, start, corrections),
-                lastSeqBefore(cell, end, corrections),
-                event -> each.accept(DateCorrection.apply(corrections, event)));
+                lastSeqBefore(cell, start, chronology),
+                lastSeqBefore(cell, end, chronology),
+                event -> each.accept(chronology.correct(event)));
     }
 
     /** The last event before that time, or 0. It is found by halving, so a clock that was set back blurs the edge. */
-    private long lastSeqBefore(CellView cell, Instant time, List<DateCorrection> corrections) {
+    private long lastSeqBefore(CellView cell, Instant time, Chronology chronology) {
         long before = 0;
         for (long notBefore = cell.reachable() ? cell.seq() + 1 : Long.MAX_VALUE >> 16; notBefore - before > 1; ) {
             long middle = (before + notBefore) >>> 1;
             List<Event> found = await(client.events(cell.name(), middle - 1, GLANCE));
-            if (!found.isEmpty()
-                    && DateCorrection.apply(corrections, datedAmong(found))
-                            .time()
-                            .isBefore(time)) {
+            if (!found.isEmpty() && chronology.correct(datedAmong(found)).time().isBefore(time)) {
                 before = middle;
             } else {
                 notBefore = middle;

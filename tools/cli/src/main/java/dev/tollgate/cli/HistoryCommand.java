@@ -5,6 +5,7 @@ import static dev.tollgate.client.BlockingClient.await;
 import dev.tollgate.analysis.querylog.HistoryImport;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.formats.DraftFile;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
@@ -46,9 +47,15 @@ final class HistoryCommand extends ClientCommand {
         Estate estate = Estate.of(await(client.topology()).topology());
         try (HistoryImport all = new HistoryImport(estate, OutputFiles.scratchFor(trace), OutputFiles.sortBytes())) {
             cells.forEachCell(cell -> {
-                cells.readBetween(cell, start, end, all::add);
+                Chronology chronology = cells.chronology(cell);
+                all.beginHistory(chronology);
+                cells.readBetween(cell, chronology, start, end, all::add);
                 all.endHistory(end);
             });
+            if (all.undatedLeftOut() > 0) {
+                messages.line("Leaving out %,d queries that nobody can date. `usage` has them in its undated rows."
+                        .formatted(all.undatedLeftOut()));
+            }
             if (all.queries() == 0) {
                 throw new InvalidInputException("--from", "No query was decided since " + start + ". Start earlier.");
             }

@@ -2,6 +2,7 @@ package dev.tollgate.cli;
 
 import static dev.tollgate.client.BlockingClient.await;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.analysis.usage.Chargeback;
 import dev.tollgate.analysis.usage.UsageText;
@@ -18,6 +19,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -32,8 +34,9 @@ import picocli.CommandLine.Option;
         description = "Reports usage, refusals and the transfer bill by tenant, department, label, site and link.")
 final class UsageCommand extends ClientCommand {
     private static final int PAGE_ROWS = 10_000;
+    private static final String UNDATED = " (undated)";
 
-    record Document(Instant from, Instant to, List<String> cellsLeftOut, List<UsageRow> rows) {}
+    record Document(Instant from, Instant to, List<String> cellsLeftOut, List<UsageRow> rows, List<UsageRow> undated) {}
 
     @Mixin
     private final TimeRange range = new TimeRange();
@@ -63,6 +66,9 @@ final class UsageCommand extends ClientCommand {
     @Nullable
     Path file;
 
+    private final Usage dated = new Usage();
+    private final Usage undated = new Usage();
+
     UsageCommand() {
         super(30);
     }
@@ -80,7 +86,6 @@ final class UsageCommand extends ClientCommand {
         Instant start;
         Instant end;
         Map<String, Double> prices = Chargeback.corePrices(corePrices);
-        Usage usage = new Usage();
         String groups = URLEncoder.encode(
                 String.join(",", Chargeback.needs(by, !corePrices.isEmpty())), StandardCharsets.UTF_8);
         Chargeback chargeback;
@@ -92,8 +97,8 @@ final class UsageCommand extends ClientCommand {
             Map<String, CompletableFuture<Usage.Page>> firstPages = new HashMap<>();
             cells.forEachCell(
                     cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
-                    cell -> addPages(client, path + cell.name(), requireNonNull(firstPages.get(cell.name())), usage));
-            chargeback = new Chargeback(usage, await(client.topology()).topology(), prices);
+                    cell -> addPages(client, path + cell.name(), requireNonNull(firstPages.get(cell.name()))));
+            chargeback = new Chargeback(dated, await(client.topology()).topology(), prices);
         }
         String text = text(chargeback, start, end);
         if (file == null) {
@@ -109,14 +114,19 @@ final class UsageCommand extends ClientCommand {
         return client.request("GET", path, null, Usage.Page.class);
     }
 
-    private void addPages(TollgateClient client, String path, CompletableFuture<Usage.Page> first, Usage usage) {
+    private void addPages(TollgateClient client, String path, CompletableFuture<Usage.Page> first) {
         Usage.Page page = awaitPage(client, path, first);
-        page.rows().forEach(usage::add);
+        add(page);
         while (page.next() != null) {
             String next = path + "&cursor=" + page.next();
             page = awaitPage(client, next, ask(client, next));
-            page.rows().forEach(usage::add);
+            add(page);
         }
+    }
+
+    private void add(Usage.Page page) {
+        page.rows().forEach(dated::add);
+        requireNonNullElse(page.undated(), List.<UsageRow>of()).forEach(undated::add);
     }
 
     /** A replica with a new disk needs a while for a long history. */
@@ -134,17 +144,32 @@ final class UsageCommand extends ClientCommand {
     }
 
     private String text(Chargeback chargeback, Instant start, Instant end) throws IOException {
-        List<UsageRow> rows = by.stream()
-                .distinct()
-                .flatMap(one -> chargeback.rows(one).stream())
-                .toList();
+        Map<String, List<UsageRow>> tables = new LinkedHashMap<>();
+        by.forEach(one -> tables.put(one, chargeback.rows(one)));
         if (json) {
-            return Json.text(new Document(start, end, range.leftOut, rows)) + "\n";
+            List<UsageRow> withoutDate = by.stream()
+                    .distinct()
+                    .flatMap(one -> chargeback.of(undated).rows(one).stream())
+                    .toList();
+            return Json.text(new Document(start, end, range.leftOut, rowsOf(tables), withoutDate)) + "\n";
+        }
+        for (String one : by) {
+            List<UsageRow> rows = chargeback.of(undated).rows(one).stream()
+                    .map(row -> row.as(one + UNDATED, row.tenant()))
+                    .toList();
+            if (!rows.isEmpty()) {
+                tables.put(one + UNDATED, rows);
+            }
         }
         return csv
-                ? UsageText.csv(rows, !corePrices.isEmpty() || by.stream().anyMatch(one -> one.contains(":")))
-                : by.stream()
-                        .map(one -> UsageText.table(one, chargeback.rows(one)))
+                ? UsageText.csv(
+                        rowsOf(tables), !corePrices.isEmpty() || by.stream().anyMatch(one -> one.contains(":")))
+                : tables.entrySet().stream()
+                        .map(table -> UsageText.table(table.getKey(), table.getValue()))
                         .collect(Collectors.joining("\n"));
+    }
+
+    private static List<UsageRow> rowsOf(Map<String, List<UsageRow>> tables) {
+        return tables.values().stream().flatMap(List::stream).toList();
     }
 }

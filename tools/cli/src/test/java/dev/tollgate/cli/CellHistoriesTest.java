@@ -41,8 +41,9 @@ class CellHistoriesTest {
         List<Event> read = new ArrayList<>();
         try (TollgateClient client = TollgateClient.connect(ClientOptions.of("http://" + Ports.HOST + ":" + port))) {
             CellView cell = new CellView("all", EVENTS.size(), true, null, false, 0, 0, 0, 0, List.of(), List.of());
-            new CellHistories(client, List.of(), new Terminal(new PrintWriter(Writer.nullWriter())))
-                    .readBetween(cell, hour(4), hour(8), read::add);
+            CellHistories cells =
+                    new CellHistories(client, List.of(), new Terminal(new PrintWriter(Writer.nullWriter())));
+            cells.readBetween(cell, cells.chronology(cell), hour(4), hour(8), read::add);
         } finally {
             node.stop(0);
         }

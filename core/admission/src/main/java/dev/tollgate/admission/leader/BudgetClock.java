@@ -42,6 +42,7 @@ final class BudgetClock {
     private final ResourceStates states;
     private final Calendar calendar;
     private final Proposals proposals;
+    private final Timekeeper timekeeper;
     private final Runnable onRecovery;
 
     /** As last proposed. Null while the log has proven no date. */
@@ -53,7 +54,8 @@ final class BudgetClock {
     private long endedBefore = Long.MIN_VALUE;
 
     /** The listener is told when budgets that could not be spent can be again. */
-    BudgetClock(LeaderContext context, Runnable onRecovery) {
+    BudgetClock(LeaderContext context, Timekeeper timekeeper, Runnable onRecovery) {
+        this.timekeeper = timekeeper;
         this.context = context;
         this.onRecovery = onRecovery;
         states = context.states();
@@ -88,10 +90,15 @@ final class BudgetClock {
     /** Sends what has been proposed, behind the date if that is due. */
     void flush() {
         long now = context.time().now();
-        if (calendar.knownFrom() > now) {
+        if (calendar.knownFrom() > now || proposals.gathersUntil() > now) {
             return;
         }
-        if (proposals.gathersUntil() <= now && isDateDue()) {
+        boolean logsDate = isDateDue();
+        Entry.TimeStated statement = timekeeper.statementDue(logsDate);
+        if (statement != null) {
+            proposals.addFirst(statement);
+        }
+        if (logsDate) {
             loggedMs = calendar.dateMs();
             if (provesDays()) {
                 ProvenDate date = calendar.prove();

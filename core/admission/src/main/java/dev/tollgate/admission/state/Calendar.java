@@ -66,6 +66,8 @@ public final class Calendar {
     private boolean agreesWithLog;
     private boolean mostAnswer;
     private boolean reviewDue;
+    private long pauses;
+    private boolean stoodStill;
 
     /**
      * Starts from what the log says.
@@ -92,6 +94,7 @@ public final class Calendar {
         if (missed > LONGEST_GAP) {
             // This machine's clock may have stood still, as under a hypervisor.
             bounds = bounds.after(0, missed);
+            notePause(missed, true);
             reviewDue = true;
         }
         reviewDue |= reports.add(site, reading, sentAt);
@@ -147,6 +150,27 @@ public final class Calendar {
         return new ProvenDate(bounds(), anchors);
     }
 
+    /** How often this machine has lost count of over a minute. */
+    public long pauses() {
+        return pauses;
+    }
+
+    /** Whether its clock stood still in the last of those. The agents' earlier readings then seem fresher than they are. */
+    public boolean hasStoodStill() {
+        return stoodStill;
+    }
+
+    /** {@link #dateMs}, on the clocks of the nearest agents that answer. */
+    public List<ProvenDate.Anchor> marks() {
+        return reports.anchors(DateBounds.ofMs(labelMs), readAt, List.of());
+    }
+
+    /** What the date of earlier {@link #marks} has come to by now. Null if none of their agents answers. */
+    public @Nullable Long dateByMarks(List<ProvenDate.Anchor> marks) {
+        DateBounds now = reports.byElapsedTime(marks);
+        return now == null ? null : (now.earliestMs() + now.latestMs()) / 2;
+    }
+
     /** Nothing may be logged before this, since after an outage its events would be dated at the outage's start. */
     public long knownFrom() {
         return proven || agreesWithLog ? Timeline.LONG_AGO : unprovenSince + TIME_TO_CONNECT;
@@ -181,11 +205,19 @@ public final class Calendar {
         bounds = bounds.after(readAt - boundsAt, time.now() - boundsAt);
         boundsAt = time.now();
         labelOffset -= gap;
+        notePause(gap, false);
         reports.clear();
         unprovenSince = time.now();
         proven = false;
         agreesWithLog = false;
         mostAnswer = false;
+    }
+
+    private void notePause(long length, boolean clockStoodStill) {
+        if (length > 2 * MOST_ERROR) {
+            pauses++;
+            stoodStill = clockStoodStill;
+        }
     }
 
     private void narrow(long wallMs) {

@@ -1,5 +1,6 @@
 package dev.tollgate.ledger.usage;
 
+import dev.tollgate.model.Chronology;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,9 @@ public final class Account {
     public long heldMillicores;
     public long heldSinceMs;
 
+    /** The held millicores by {@link Chronology#leaseMs}, since each lease outlasts its own part of an outage. */
+    public Map<Long, Long> heldByLease = Map.of();
+
     /** In the account for a label's further values: how many values have one of their own. */
     public int valuesOpened;
 
@@ -61,8 +65,10 @@ public final class Account {
         reasons.merge(reason, 1L, Long::sum);
     }
 
-    void hold(long moreMillicores, long nowMs) {
-        coreHours += unbookedCoreHours(nowMs);
+    void hold(long moreMillicores, long leaseMs, long nowMs, Chronology chronology) {
+        coreHours += unbookedCoreHours(nowMs, chronology);
+        heldByLease = heldByLease instanceof TreeMap ? heldByLease : new TreeMap<>(heldByLease);
+        heldByLease.merge(leaseMs, moreMillicores, (held, more) -> held + more == 0 ? null : held + more);
         heldMillicores += moreMillicores;
         heldSinceMs = nowMs;
     }
@@ -82,7 +88,7 @@ public final class Account {
     }
 
     /** What was added between the account as it was at {@code fromMs}, and this one at {@code toMs}. Null if nothing was. */
-    public @Nullable UsageRow since(Account earlier, Key key, long fromMs, long toMs) {
+    public @Nullable UsageRow since(Account earlier, Key key, long fromMs, long toMs, Chronology chronology) {
         Map<String, Long> refusals = new TreeMap<>(reasons);
         earlier.reasons.forEach((reason, count) -> refusals.merge(reason, -count, Long::sum));
         refusals.values().removeIf(count -> count == 0);
@@ -94,7 +100,9 @@ public final class Account {
                 refusals.values().stream().mapToLong(count -> count).sum(),
                 Math.max(
                         0,
-                        coreHours + unbookedCoreHours(toMs) - (earlier.coreHours + earlier.unbookedCoreHours(fromMs))),
+                        coreHours
+                                + unbookedCoreHours(toMs, chronology)
+                                - (earlier.coreHours + earlier.unbookedCoreHours(fromMs, chronology))),
                 gb - earlier.gb,
                 usd - earlier.usd,
                 reportedCoreHours.since(earlier.reportedCoreHours),
@@ -106,7 +114,13 @@ public final class Account {
         return row.isBlank() ? null : row;
     }
 
-    private double unbookedCoreHours(long nowMs) {
-        return (double) heldMillicores * (nowMs - heldSinceMs) / 3.6e9;
+    private double unbookedCoreHours(long nowMs, Chronology chronology) {
+        if (chronology.lapsedMs(heldSinceMs, nowMs, 0) == 0) {
+            return (double) heldMillicores * (nowMs - heldSinceMs) / 3.6e9;
+        }
+        return heldByLease.entrySet().stream()
+                .mapToDouble(held -> held.getValue()
+                        * ((nowMs - heldSinceMs - chronology.lapsedMs(heldSinceMs, nowMs, held.getKey())) / 3.6e9))
+                .sum();
     }
 }

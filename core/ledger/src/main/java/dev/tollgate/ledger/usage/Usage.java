@@ -14,8 +14,12 @@ public final class Usage {
      * The body of {@code GET /v1/usage}.
      *
      * @param next the cursor of the next page, or null if there is none
+     * @param undated what nobody can date, which {@code rows} leave out. Null if there is none.
      */
-    public record Page(List<UsageRow> rows, @Nullable String next) {}
+    public record Page(
+            List<UsageRow> rows,
+            @Nullable String next,
+            @Nullable List<UsageRow> undated) {}
 
     private final Map<Account.Key, UsageRow> rows = new HashMap<>();
 

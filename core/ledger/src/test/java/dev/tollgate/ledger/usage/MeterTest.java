@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
@@ -94,7 +95,8 @@ class MeterTest {
     @Test
     void aLabelThatIsNewForEachQueryStopsOpeningAccountsAndLosesNoUsage() {
         Map<String, Event.Admit> admitted = new HashMap<>();
-        Meter first = new Meter(Meter.Mark.START, (Event.Amend) HISTORY.get(0), key -> new Account(), admitted::get);
+        Meter first = new Meter(
+                Meter.Mark.START, (Event.Amend) HISTORY.get(0), key -> new Account(), admitted::get, Chronology.NONE);
         int queries = Accounts.MOST_VALUES + 500;
         for (int i = 0; i < queries; i++) {
             Event admit = admit("q" + i, "red", 1, 1);
@@ -105,7 +107,8 @@ class MeterTest {
                 first.mark(),
                 (Event.Amend) HISTORY.get(0),
                 key -> first.accounts().getOrDefault(key, new Account()),
-                admitted::get);
+                admitted::get,
+                Chronology.NONE);
         second.add(admit("other", "blue", 2, 1));
         for (int i = 0; i < queries; i++) {
             second.add(new Event.Release(0, hour(2), "q" + i, Lease.State.COMPLETED, null));
@@ -143,25 +146,26 @@ class MeterTest {
         HISTORY.subList(0, 2).forEach(history::append);
         history.append(new Event.Release(3, hour(2), "q1", Lease.State.COMPLETED, null));
         history.append(new Event.Report(4, hour(2), "q1", new Actual(900.0, 7200.0, Map.of("a>b", 7_500_000_000L))));
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> (Event.Admit) HISTORY.get(1));
+        Meter meter = new Meter(
+                Meter.Mark.START, null, key -> new Account(), id -> (Event.Admit) HISTORY.get(1), Chronology.NONE);
         history.events().forEach(meter::add);
 
         Account.Key red = Account.Key.of(Grouping.TENANT, "red", null);
-        assertThat(meter.accounts().get(red).since(new Account(), red, 0, hour(3).toEpochMilli()))
+        assertThat(meter.accounts().get(red).since(new Account(), red, 0, hour(3).toEpochMilli(), Chronology.NONE))
                 .isEqualTo(new UsageRow("tenant", "red", null, 1, 0, 4, 16, 6, 2.0, 900.0, Map.of(), 7.5, null, null));
     }
 
     @Test
     void aReplacementAddsOnlyWhatWasNotPaidAlready() {
         Event.Admit first = (Event.Admit) HISTORY.get(1);
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null, Chronology.NONE);
         meter.add(HISTORY.get(0));
         meter.add(first);
         meter.add(new Event.Admit(3, hour(2), "q2", query("q2", "red"), first.decision(), 4.5, null, null));
         Usage usage = new Usage();
         meter.accounts()
                 .forEach((key, account) -> Optional.ofNullable(
-                                account.since(new Account(), key, 0, hour(3).toEpochMilli()))
+                                account.since(new Account(), key, 0, hour(3).toEpochMilli(), Chronology.NONE))
                         .ifPresent(usage::add));
         assertThat(usage.rows(Grouping.TENANT))
                 .extracting(UsageRow::usd, UsageRow::gb)
@@ -180,7 +184,7 @@ class MeterTest {
         Topology sites = topology(1);
         Topology limited =
                 new Topology(sites.sites(), sites.links(), List.of(new TenantLimit("eng>data", 5.0, null, null)));
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null, Chronology.NONE);
         meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(limited)));
         meter.add(HISTORY.get(1));
         meter.add(new Event.Release(
@@ -206,7 +210,7 @@ class MeterTest {
                 .build()
                 .withReplaces("small");
         var first = new Event.Admit(2, hour(1), "small", small, new Decision.Admission("small", placement, 0, 1));
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> first);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> first, Chronology.NONE);
         meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(mixed)));
         meter.add(first);
         meter.add(new Event.Admit(
@@ -239,7 +243,7 @@ class MeterTest {
                 small,
                 new Decision.Admission("small", new Placement(parts, reserved, 1100 * usdPerGb), 0, 1));
         var grown = new Decision.Admission("large", new Placement(parts, reserved, 2000 * usdPerGb), 0, 1);
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> first);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> first, Chronology.NONE);
         meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(star)));
         meter.add(first);
         meter.add(new Event.Admit(3, hour(1), "large", large, grown, 1100 * usdPerGb, null, null));
@@ -269,7 +273,7 @@ class MeterTest {
                             query,
                             new Decision.Admission(id, placement, 0, 1)));
         }
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), line::get);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), line::get, Chronology.NONE);
         meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(topology(0))));
         line.values().forEach(meter::add);
 
@@ -289,13 +293,14 @@ class MeterTest {
                                 earlier.getOrDefault(key, new Account()),
                                 key,
                                 hour(from).toEpochMilli(),
-                                hour(to).toEpochMilli()))
+                                hour(to).toEpochMilli(),
+                                Chronology.NONE))
                         .ifPresent(usage::add));
         return usage;
     }
 
     private static Map<Account.Key, Account> accountsAt(int hour) {
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null, Chronology.NONE);
         HISTORY.stream().filter(event -> event.time().isBefore(hour(hour))).forEach(meter::add);
         return meter.accounts();
     }

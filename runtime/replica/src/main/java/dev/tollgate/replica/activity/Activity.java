@@ -13,6 +13,7 @@ import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ActivityView;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
@@ -49,9 +50,18 @@ public final class Activity implements History {
      * @param seq that of its admission, or a lower number if an earlier release admitted it
      * @param pooled whether it counts under {@link ActivityView#OTHER_TENANTS}
      * @param bytes what its lease takes of the heap, which earlier releases did not store
+     * @param leaseMs its {@link Chronology#leaseMs}, or 0 if an earlier release stored it
      */
     record Running(
-            String id, long seq, long timeMs, String tenant, boolean pooled, long millicores, long kbps, int bytes) {
+            String id,
+            long seq,
+            long timeMs,
+            String tenant,
+            boolean pooled,
+            long millicores,
+            long kbps,
+            int bytes,
+            long leaseMs) {
         Running {
             bytes = bytes == 0 ? MemoryBudget.ORDINARY_BYTES : bytes;
         }
@@ -144,6 +154,27 @@ public final class Activity implements History {
     public void append(Event event) {
         history.append(event);
         count(event);
+    }
+
+    /** Slots cannot be taken apart again, so after a correction of dates the record begins anew. */
+    @Override
+    public synchronized void redated(Chronology before, Chronology after) {
+        List<Chronology.Period> outages = after.outages();
+        if (!after.dateCorrections().equals(before.dateCorrections())) {
+            sinceMs = UNKNOWN_TIME;
+        } else if (!outages.equals(before.outages()) && !outages.isEmpty()) {
+            skip(outages.get(outages.size() - 1));
+        }
+    }
+
+    /** As in usage reports, each query counts only until its lease has run out. */
+    private void skip(Chronology.Period outage) {
+        List<Running> lapsed = running.after(Long.MIN_VALUE)
+                .filter(query -> outage.fromMs() + query.leaseMs < outage.toMs())
+                .sorted(Comparator.comparingLong(Running::leaseMs))
+                .toList();
+        lapsed.forEach(query -> dayOf(query).holdFrom(outage.fromMs() + query.leaseMs, -query.millicores, -query.kbps));
+        lapsed.forEach(query -> dayOf(query).holdFrom(outage.toMs(), query.millicores, query.kbps));
     }
 
     private synchronized void count(Event event) {
@@ -296,7 +327,8 @@ public final class Activity implements History {
                 !hasRoomFor(query.tenant()),
                 sum(reserved.millicores()),
                 sum(reserved.kbps()),
-                (int) MemoryBudget.leaseBytes(query, admission.placement()));
+                (int) MemoryBudget.leaseBytes(query, admission.placement()),
+                Chronology.leaseMs(query));
     }
 
     private void hold(Running query) {

@@ -70,6 +70,12 @@ final class TenantDay {
         kbps += moreKbps;
     }
 
+    /** Changes what counts as held from then on, or from the last count if that is later. */
+    void holdFrom(long timeMs, long moreMillicores, long moreKbps) {
+        accrue(Math.max(accruedAtMs, timeMs));
+        hold(0, moreMillicores, moreKbps);
+    }
+
     /** Counts what has been held since the last call. A clock that goes back counts nothing. */
     void accrue(long nowMs) {
         long from = Math.max(accruedAtMs, nowMs - SLOTS * SLOT_MS);

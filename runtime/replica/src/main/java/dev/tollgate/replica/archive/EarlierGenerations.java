@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.ledger.ArchiveException;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.model.ArchivedCell;
-import dev.tollgate.model.DateCorrection;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Event;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.store.CellArchive;
@@ -40,7 +40,7 @@ public final class EarlierGenerations implements Closeable {
     private final @Nullable String clusterId;
     private final Path folder;
     private final Map<ArchivedCell, RestoredHistory> histories = new ConcurrentHashMap<>();
-    private final Map<ArchivedCell, List<DateCorrection>> corrections = new ConcurrentHashMap<>();
+    private final Map<ArchivedCell, Chronology> chronologies = new ConcurrentHashMap<>();
     private final Map<ArchivedCell, Future<?>> indexing = new ConcurrentHashMap<>();
     private final ExecutorService indexer = Executors.newSingleThreadExecutor(Threads.named("restored-index"));
 
@@ -59,11 +59,11 @@ public final class EarlierGenerations implements Closeable {
         }
     }
 
-    /** That generation's own. Those of its heir are about other events of the same numbers. */
-    public List<DateCorrection> dateCorrections(ArchivedCell of) {
+    /** That generation's own. That of its heir is about other events of the same numbers. */
+    public Chronology chronology(ArchivedCell of) {
         try {
             open(of);
-            return requireNonNull(corrections.get(of));
+            return requireNonNull(chronologies.get(of));
         } catch (IOException fault) {
             throw unreadable(of, fault);
         }
@@ -141,7 +141,7 @@ public final class EarlierGenerations implements Closeable {
                     .findAny()
                     .orElseThrow(() -> new IOException("the store has no generation " + of.generation()));
             CellArchive archive = new CellArchive(store, latest.prefix(), latest.owner(), of.branch());
-            corrections.put(of, new RestoreNotes(store).dateCorrections(archive));
+            chronologies.put(of, new RestoreNotes(store).chronology(archive));
             histories.put(of, new RestoredHistory(archive, of.lastSeq(), folder.resolve(of.generation())));
         }
         return requireNonNull(histories.get(of));

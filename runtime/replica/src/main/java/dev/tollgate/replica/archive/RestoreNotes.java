@@ -3,8 +3,8 @@ package dev.tollgate.replica.archive;
 import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.ArchivedCell;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.objects.ObjectStore;
@@ -26,7 +26,7 @@ import java.util.stream.IntStream;
  *
  * <pre>
  * GENERATION/BRANCH/configs/VERSION-FENCES.json   the cluster's configuration, of which no cell may be left to give a copy
- * GENERATION/BRANCH/dates/COUNT.json             the corrections of its events' dates, which no event holds
+ * GENERATION/BRANCH/dates/REVISION.json          its outages and the corrections of its events' dates, which no event holds
  * GENERATION/closed                               written by a restore. The old generation fences itself on seeing it.
  * GENERATION/kept.json                            how much of the history the first restore kept
  * GENERATION/heirs/CELL                           written by a restore before it adds that cell
@@ -36,8 +36,6 @@ public final class RestoreNotes {
     private static final String CLOSED = "closed";
     private static final String KEPT = "kept.json";
     private static final String HEIRS = "heirs/";
-
-    private record Dates(List<DateCorrection> corrections) {}
 
     private final ObjectStore store;
     private final Set<String> savedKeys = new HashSet<>();
@@ -58,19 +56,17 @@ public final class RestoreNotes {
     }
 
     /** The latest that the generation has uploaded. */
-    public List<DateCorrection> dateCorrections(CellArchive archive) throws IOException {
+    public Chronology chronology(CellArchive archive) throws IOException {
         List<ObjectInfo> saved = store.listAll(dates(archive));
         return saved.isEmpty()
-                ? List.of()
-                : Json.parseReply(store.read(saved.get(saved.size() - 1)), Dates.class)
-                        .corrections();
+                ? Chronology.NONE
+                : Json.parseReply(store.read(saved.get(saved.size() - 1)), Chronology.class);
     }
 
-    /** They only grow in number, so a deposed leader's late upload does not come last in a listing. */
-    public void saveDateCorrections(CellArchive archive, List<DateCorrection> corrections) throws IOException {
-        if (!corrections.isEmpty()) {
-            String key = dates(archive) + String.format(Locale.ROOT, "%08d.json", corrections.size());
-            saveOnce(archive, key, () -> new Dates(corrections));
+    /** The revision only grows, so a deposed leader's late upload does not come last in a listing. */
+    public void saveChronology(CellArchive archive, long revision, Chronology chronology) throws IOException {
+        if (revision > 0) {
+            saveOnce(archive, dates(archive) + String.format(Locale.ROOT, "%016d.json", revision), () -> chronology);
         }
     }
 
@@ -128,7 +124,7 @@ public final class RestoreNotes {
         String key = configs(archive.prefix(), archive.branch())
                 + String.format(Locale.ROOT, "%016d-%04d.json", config.version(), fenced.size());
         saveOnce(archive, key, () -> TopologyView.of(config, false, fenced));
-        saveDateCorrections(archive, ledger.dateCorrections());
+        saveChronology(archive, ledger.dates().revision(), ledger.dates().chronology());
     }
 
     private void saveOnce(CellArchive archive, String key, Supplier<Object> note) throws IOException {

@@ -200,6 +200,33 @@ class ActivityTest {
                 .containsExactly(tuple("5 cores", "90 cores", null));
     }
 
+    @Test
+    void aQueryCountsOnlyForItsLeaseOfAnOutage() {
+        apply(new Entry.TimeStated(true, 0, null, true, List.of(), List.of()));
+        apply(new Entry.Admit(Samples.query("q").withLeaseS(3600), Samples.admission("q")));
+        long held = view().tenants().get(0).millicores();
+        restart(true);
+        nowMs += 10 * HOUR_MS;
+        apply(new Entry.TimeStated(true, 0, null, true, List.of(), List.of()));
+        nowMs += HOUR_MS;
+        apply(new Entry.Complete("q", null));
+
+        assertThat(LongStream.of(view().tenants().get(0).meanMillicores()).sum() * SLOT_MS)
+                .isEqualTo(held * 2 * HOUR_MS);
+    }
+
+    @Test
+    void theDayBeginsAnewOnceItsDatesProveWrong() {
+        apply(new Entry.TimeStated(true, 0, null, false, List.of(), List.of()));
+        admit("q", "a");
+        nowMs += 5 * HOUR_MS;
+        apply(new Entry.TimeStated(false, 5 * HOUR_MS, null, true, List.of(), List.of()));
+
+        assertThat(view().since()).isEqualTo(Instant.ofEpochMilli(nowMs));
+        assertThat(view().admitted()).containsOnly(0);
+        assertThat(view().tenants()).extracting(ActivityView.TenantUse::running).containsExactly(1L);
+    }
+
     private void admit(String id, String tenant) {
         apply(new Entry.Admit(Samples.query(id).withTenant(tenant), Samples.admission(id)));
     }

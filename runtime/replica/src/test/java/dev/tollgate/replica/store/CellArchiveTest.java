@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.tollgate.ledger.ArchiveException;
 import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.model.ArchivedCell;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
@@ -130,12 +131,14 @@ class CellArchiveTest {
         settle(5);
         uploadAll(leader(1, 0));
         List<DateCorrection> both = List.of(new DateCorrection(1, 3, 86_400_000), new DateCorrection(5, 7, -9));
-        new RestoreNotes(store).saveDateCorrections(archive(0), both);
-        new RestoreNotes(store).saveDateCorrections(archive(0), both.subList(0, 1));
+        Chronology latest = new Chronology(
+                both, List.of(new Chronology.Period(1, 2)), List.of(new Chronology.Period(3, 4)), List.of());
+        new RestoreNotes(store).saveChronology(archive(0), 10, latest);
+        new RestoreNotes(store).saveChronology(archive(0), 9, new Chronology(both.subList(0, 1), null, null, null));
 
         try (EarlierGenerations earlier = new EarlierGenerations(store, "id", root.resolve("cache"))) {
-            assertThat(earlier.dateCorrections(ArchivedCell.of("eu", Histories.OWNER.generation(), 0, lastSeq)))
-                    .isEqualTo(both);
+            assertThat(earlier.chronology(ArchivedCell.of("eu", Histories.OWNER.generation(), 0, lastSeq)))
+                    .isEqualTo(latest);
         }
     }
 

@@ -1,7 +1,7 @@
 package dev.tollgate.server.routing;
 
 import dev.tollgate.ledger.usage.Usage;
-import dev.tollgate.model.DateCorrection;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Event;
 import dev.tollgate.server.usage.UsageRange;
 import java.util.List;
@@ -12,9 +12,9 @@ public interface HistoryReader {
     /** Large events end the page early, so only an empty one marks the end. */
     List<Event> events(long after, int limit);
 
-    /** Of this history's events. They only grow in number. */
-    default List<DateCorrection> dateCorrections() {
-        return List.of();
+    /** Of this history's events. */
+    default Chronology chronology() {
+        return Chronology.NONE;
     }
 
     /** The sums over that time, or null if they take longer than one request should. */

@@ -5,7 +5,7 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Usage;
-import dev.tollgate.model.DateCorrection;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;
@@ -169,9 +169,10 @@ final class ReplicaHandler {
 
     private byte[] page(Envelope.EventRange range, Instant now) {
         HistoryReader history = historyOf(range);
-        List<DateCorrection> corrections = history.dateCorrections();
+        Chronology chronology = history.chronology();
+        String dates = Json.text(chronology);
         Buffer page = Buffer.buffer("{\"now\":\"" + now + "\","
-                + (corrections.isEmpty() ? "" : "\"date_corrections\":" + Json.text(corrections) + ",")
+                + (chronology.equals(Chronology.NONE) ? "" : dates.substring(1, dates.length() - 1) + ",")
                 + "\"events\":[");
         int count = 0;
         for (List<Event> events = history.events(range.after(), range.limit());

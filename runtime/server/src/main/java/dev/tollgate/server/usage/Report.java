@@ -5,6 +5,7 @@ import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.InvalidInputException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,11 +14,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The accounts at the two ends of a range, whose differences it gives a page at a time. */
-record Report(Totals from, Totals to) {
+/**
+ * The accounts at the two ends of a range, whose differences it gives a page at a time.
+ *
+ * @param edges those two, and between them the start and the end of each undated period
+ */
+record Report(List<Totals> edges, Chronology chronology) {
     /** Without a limit, a report is one message and one array on the heap. */
     static final int MOST_ROWS_UNPAGED = 100_000;
 
@@ -68,26 +74,52 @@ record Report(Totals from, Totals to) {
         }
     }
 
+    Totals from() {
+        return edges.get(0);
+    }
+
+    Totals to() {
+        return edges.get(edges.size() - 1);
+    }
+
     Usage.Page page(List<Breakdown> groupings, int limit, @Nullable Cursor start) {
         int mostRows = limit == 0 ? MOST_ROWS_UNPAGED : limit;
         long accountsLeft = (long) MOST_ACCOUNTS_PER_ROW * mostRows;
         List<UsageRow> rows = new ArrayList<>();
+        List<UsageRow> undated = new ArrayList<>();
         Account.Key last = start == null ? before(new Breakdown(Grouping.TENANT, null)) : start.after;
         for (byte[] name = next(groupings, last); name != null; name = next(groupings, last)) {
-            if (rows.size() == mostRows || accountsLeft-- == 0) {
+            if (rows.size() == mostRows || undated.size() == mostRows || accountsLeft-- == 0) {
                 if (limit == 0) {
                     throw new InvalidInputException(
                             "limit", "is needed, since the report is too long for one answer. Ask for pages.");
                 }
-                return new Usage.Page(sorted(rows, groupings), new Cursor(to.timeMs, last).text());
+                return page(rows, undated, groupings, new Cursor(to().timeMs, last).text());
             }
             last = AccountTable.key(name);
-            UsageRow row = to.account(name).since(from.account(name), last, from.heldUntilMs, to.heldUntilMs);
+            sumOfEveryOtherPart(0, name, last).ifPresent(rows::add);
+            sumOfEveryOtherPart(1, name, last).ifPresent(undated::add);
+        }
+        return page(rows, undated, groupings, null);
+    }
+
+    private Optional<UsageRow> sumOfEveryOtherPart(int first, byte[] name, Account.Key key) {
+        UsageRow sum = null;
+        for (int part = first; part + 1 < edges.size(); part += 2) {
+            Totals start = edges.get(part);
+            Totals end = edges.get(part + 1);
+            UsageRow row =
+                    end.account(name).since(start.account(name), key, start.heldUntilMs, end.heldUntilMs, chronology);
             if (row != null) {
-                rows.add(row);
+                sum = sum == null ? row : sum.plus(row);
             }
         }
-        return new Usage.Page(sorted(rows, groupings), null);
+        return Optional.ofNullable(sum);
+    }
+
+    private static Usage.Page page(
+            List<UsageRow> rows, List<UsageRow> undated, List<Breakdown> groupings, @Nullable String next) {
+        return new Usage.Page(sorted(rows, groupings), next, undated.isEmpty() ? null : sorted(undated, groupings));
     }
 
     /** The name of the next account of a wanted grouping. */
@@ -96,7 +128,7 @@ record Report(Totals from, Totals to) {
                 .sorted(Comparator.comparing(Breakdown::grouping))
                 .toList()) {
             if (by.grouping().compareTo(last.by().grouping()) >= 0) {
-                byte[] name = to.nameAfter(AccountTable.name(by.equals(last.by()) ? last : before(by)));
+                byte[] name = to().nameAfter(AccountTable.name(by.equals(last.by()) ? last : before(by)));
                 if (name != null && AccountTable.key(name).by().equals(by)) {
                     return name;
                 }

@@ -3,6 +3,8 @@ package dev.tollgate.server.usage;
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.ledger.usage.Usage;
+import dev.tollgate.model.Chronology;
+import dev.tollgate.model.Chronology.Period;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Event;
 import dev.tollgate.replica.store.Threads;
@@ -11,9 +13,14 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -39,7 +46,7 @@ public final class UsageIndex implements AutoCloseable {
      * Raise it when the meter counts differently, or the table is laid out differently. The stored blocks are then made
      * again, and also by an earlier release that a replica goes back to.
      */
-    private static final int RULES_VERSION = 3;
+    private static final int RULES_VERSION = 5;
 
     private static final int PAGE_EVENTS = 1000;
     private static final long IDLE_PAUSE_MS = 10_000;
@@ -61,14 +68,14 @@ public final class UsageIndex implements AutoCloseable {
     private final Path folder;
     private final Events history;
     private final Function<String, Event.@Nullable Admit> admissions;
-    private final Supplier<List<DateCorrection>> latestCorrections;
+    private final Supplier<Chronology> latestChronology;
     private final int blockSize;
     private final boolean hasEnded;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Threads.named("usage"));
     private @Nullable AccountTable table;
 
-    /** Those by which the open table was made. */
-    private List<DateCorrection> corrections = List.of();
+    /** That by which the open table was made. */
+    private Chronology chronology = Chronology.NONE;
 
     /** Of the history's first event, which may have to be fetched from the archive. Null until a block needs it. */
     private @Nullable Integer firstEventHash;
@@ -83,9 +90,9 @@ public final class UsageIndex implements AutoCloseable {
             Path folder,
             Events history,
             Function<String, Event.@Nullable Admit> admissions,
-            Supplier<List<DateCorrection>> latestCorrections,
+            Supplier<Chronology> latestChronology,
             int blockSize) {
-        this(folder, history, admissions, latestCorrections, blockSize, false);
+        this(folder, history, admissions, latestChronology, blockSize, false);
     }
 
     /**
@@ -96,23 +103,23 @@ public final class UsageIndex implements AutoCloseable {
             Path folder,
             Events history,
             Function<String, Event.@Nullable Admit> admissions,
-            Supplier<List<DateCorrection>> corrections,
+            Supplier<Chronology> chronology,
             int blockSize) {
-        return new UsageIndex(folder, history, admissions, corrections, blockSize, true);
+        return new UsageIndex(folder, history, admissions, chronology, blockSize, true);
     }
 
     private UsageIndex(
             Path folder,
             Events history,
             Function<String, Event.@Nullable Admit> admissions,
-            Supplier<List<DateCorrection>> latestCorrections,
+            Supplier<Chronology> latestChronology,
             int blockSize,
             boolean hasEnded) {
         this.hasEnded = hasEnded;
         this.folder = folder;
         this.history = history;
         this.admissions = admissions;
-        this.latestCorrections = latestCorrections;
+        this.latestChronology = latestChronology;
         this.blockSize = blockSize;
     }
 
@@ -132,13 +139,10 @@ public final class UsageIndex implements AutoCloseable {
                     || report == null
                     || report.from().timeMs() != fromMs
                     || report.to().timeMs() != toMs) {
-                long deadline = System.nanoTime() + patience.toNanos();
-                Report.Totals to = totalsAt(toMs, deadline);
-                Report.Totals from = to == null ? null : totalsAt(fromMs, deadline);
-                if (to == null || from == null) {
+                report = report(fromMs, toMs, System.nanoTime() + patience.toNanos());
+                if (report == null) {
                     return null;
                 }
-                report = new Report(from, to);
             }
             Usage.Page page = report.page(range.breakdowns(), range.limit(), cursor);
             unfinished = page.next() == null ? null : report;
@@ -163,6 +167,57 @@ public final class UsageIndex implements AutoCloseable {
         }
     }
 
+    /** Null if the deadline passes first. The latest edge comes first, since it adds all the blocks that the others need. */
+    private @Nullable Report report(long fromMs, long toMs, long deadlineNanos) {
+        follow();
+        List<Long> edgesMs = new ArrayList<>(List.of(fromMs));
+        for (Period period : undatedPeriods()) {
+            long startMs = Math.max(period.fromMs(), edgesMs.get(edgesMs.size() - 1));
+            if (startMs < Math.min(period.toMs(), toMs)) {
+                edgesMs.addAll(List.of(startMs, Math.min(period.toMs(), toMs)));
+            }
+        }
+        edgesMs.add(toMs);
+        Map<Long, Report.Totals> totals = new HashMap<>();
+        for (long edgeMs : new TreeSet<>(edgesMs).descendingSet()) {
+            Report.Totals at = totalsAt(edgeMs, deadlineNanos);
+            if (at == null) {
+                return null;
+            }
+            totals.put(edgeMs, at);
+        }
+        return new Report(edgesMs.stream().map(totals::get).toList(), chronology);
+    }
+
+    /** By their starts. A guess names only its events, of which a restored history may lack the last. */
+    private List<Period> undatedPeriods() {
+        List<Period> periods = new ArrayList<>(chronology.undated());
+        for (DateCorrection guess : chronology.guessed()) {
+            periods.add(new Period(timeMs(guess.afterSeq() + 1), timeMs(guess.lastSeq()) + 1));
+        }
+        periods.sort(Comparator.comparingLong(Period::fromMs));
+        return periods;
+    }
+
+    /** Reports correct only a query's events, and this may be any. */
+    private long timeMs(long seq) {
+        return event(seq).stream()
+                .mapToLong(
+                        event -> event.time().toEpochMilli() + DateCorrection.byMs(chronology.dateCorrections(), seq))
+                .findAny()
+                .orElse(Long.MAX_VALUE - 1);
+    }
+
+    /** One report must go by one chronology. The blocks are checked again if their events count differently by the latest. */
+    private void follow() {
+        Chronology latest = latestChronology.get();
+        if (!latest.dateCorrections().equals(chronology.dateCorrections())
+                || !latest.outages().equals(chronology.outages())) {
+            closeTable();
+        }
+        chronology = latest;
+    }
+
     /** Adds the blocks that are missing before that time. Null if the deadline passes first. */
     private Report.@Nullable Totals totalsAt(long timeMs, long deadlineNanos) {
         do {
@@ -174,22 +229,22 @@ public final class UsageIndex implements AutoCloseable {
                             ? null
                             : (Event.Amend) event(start.topologySeq()).get(0),
                     key -> accounts.account(AccountTable.name(key), start.seq()),
-                    this::admission);
+                    this::admission,
+                    chronology);
             Stop stop = fill(meter, timeMs);
             if (stop != Stop.BLOCK_IS_FULL) {
                 long heldUntilMs =
                         hasEnded && stop == Stop.NO_MORE_EVENTS ? meter.mark().timeMs() : timeMs;
                 return Report.Totals.of(timeMs, heldUntilMs, accounts, start.seq(), meter.accounts());
             }
-            accounts.append(
-                    new AccountTable.Block(meter.mark(), eventHash(meter.mark().seq())), meter.accounts());
+            accounts.append(new AccountTable.Block(meter.mark(), eventHash(meter.mark())), meter.accounts());
         } while (System.nanoTime() - deadlineNanos < 0);
         return null;
     }
 
     private Event.@Nullable Admit admission(String id) {
         Event.Admit logged = admissions.apply(id);
-        return logged == null ? null : (Event.Admit) DateCorrection.apply(corrections, logged);
+        return logged == null ? null : (Event.Admit) chronology.correct(logged);
     }
 
     /** Gives the meter the events before that time, and says why it stopped. */
@@ -199,7 +254,7 @@ public final class UsageIndex implements AutoCloseable {
             long after = meter.mark().seq();
             List<Event> page = history.read(after, (int) Math.min(PAGE_EVENTS, lastSeq - after));
             for (Event logged : page) {
-                Event event = DateCorrection.apply(corrections, logged);
+                Event event = chronology.correct(logged);
                 if (event.concernsAQuery() && event.time().toEpochMilli() >= timeMs) {
                     return Stop.TIME_IS_REACHED;
                 }
@@ -219,11 +274,6 @@ public final class UsageIndex implements AutoCloseable {
         if (closed) {
             throw new IllegalStateException("The replica is stopping.");
         }
-        List<DateCorrection> latest = latestCorrections.get();
-        if (!latest.equals(corrections)) {
-            corrections = latest;
-            closeTable();
-        }
         if (outdated.getAndSet(false)) {
             return startAgain("the history was replaced");
         }
@@ -233,8 +283,7 @@ public final class UsageIndex implements AutoCloseable {
         try {
             table = new AccountTable(folder, false);
             AccountTable.Block last = table.lastBlockBefore(Long.MAX_VALUE);
-            return last.equals(AccountTable.Block.NONE)
-                            || last.lastEventHash() == eventHash(last.end().seq())
+            return last.equals(AccountTable.Block.NONE) || last.lastEventHash() == eventHash(last.end())
                     ? table
                     : startAgain("the history or the rules have changed");
         } catch (UncheckedIOException missing) {
@@ -266,15 +315,21 @@ public final class UsageIndex implements AutoCloseable {
     }
 
     /** Of the history up to there, as it is dated and counted. */
-    private int eventHash(long seq) {
-        long correctedMs = corrections.stream()
+    private int eventHash(Meter.Mark end) {
+        long seq = end.seq();
+        List<Object> dating = new ArrayList<>();
+        chronology.dateCorrections().stream()
                 .filter(one -> one.afterSeq() < seq)
-                .mapToLong(DateCorrection::byMs)
-                .sum();
+                .forEach(dating::add);
+        chronology.outages().stream().filter(one -> one.fromMs() < end.timeMs()).forEach(dating::add);
         if (firstEventHash == null) {
             firstEventHash = Arrays.hashCode(Binary.encode(event(1)));
         }
-        return Objects.hash(RULES_VERSION, firstEventHash, Arrays.hashCode(Binary.encode(event(seq))), correctedMs);
+        return Objects.hash(
+                RULES_VERSION,
+                firstEventHash,
+                Arrays.hashCode(Binary.encode(event(seq))),
+                Arrays.hashCode(Binary.encode(dating)));
     }
 
     /** Events have whole milliseconds. */
@@ -293,6 +348,7 @@ public final class UsageIndex implements AutoCloseable {
     private synchronized long step(BooleanSupplier caughtUp) {
         long start = System.nanoTime();
         try {
+            follow();
             if (!caughtUp.getAsBoolean()
                     || event(table().lastBlockBefore(Long.MAX_VALUE).end().seq() + blockSize)
                             .isEmpty()) {

@@ -11,6 +11,7 @@ import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Decision;
@@ -44,7 +45,7 @@ class UsageIndexTest {
     private static final int BLOCK = 50;
     private static final Duration AMPLE = Duration.ofMinutes(1);
 
-    private List<DateCorrection> corrections = List.of();
+    private Chronology chronology = Chronology.NONE;
 
     @TempDir
     Path folder;
@@ -73,11 +74,12 @@ class UsageIndexTest {
                 .mapToLong(event -> Duration.between(at(0), event.time()).toSeconds())
                 .max()
                 .orElseThrow();
-        Map<String, Event.Admit> admissions = admissions();
+        Map<String, Event.Admit> admissions = admissions(history);
         UsageIndex.Events events =
                 (after, limit) -> history.stream().skip(after).limit(limit).toList();
         try (UsageIndex living = index();
-                UsageIndex lost = UsageIndex.ofLostCell(another, events, admissions::get, List::of, BLOCK)) {
+                UsageIndex lost =
+                        UsageIndex.ofLostCell(another, events, admissions::get, () -> Chronology.NONE, BLOCK)) {
             assertThat(coreHours(living, end + 1, end + 3600)).isPositive();
             assertThat(lost.page(range(end + 1, end + 3600, 0, null), AMPLE).rows())
                     .isEmpty();
@@ -171,18 +173,101 @@ class UsageIndexTest {
             rightRows = index.page(early, AMPLE).rows();
         }
         for (long errorMs : new long[] {-500_000_000, 500_000_000}) {
-            corrections = List.of();
+            chronology = Chronology.NONE;
             history.replaceAll(event -> DateCorrection.apply(
                     List.of(new DateCorrection(0, 1500, errorMs)), right.get((int) event.seq() - 1)));
             try (UsageIndex index = index()) {
                 assertThat(index.page(range(0, 1_000_000, 0, null), AMPLE)).isNotNull();
                 assertThat(index.page(early, AMPLE).rows()).isNotEqualTo(rightRows);
 
-                corrections = List.of(new DateCorrection(0, 1500, -errorMs));
+                chronology = new Chronology(List.of(new DateCorrection(0, 1500, -errorMs)), null, null, List.of());
 
                 assertThat(index.page(early, AMPLE).rows()).isNotEmpty().isEqualTo(rightRows);
             }
         }
+    }
+
+    @Test
+    void anOutageReachesBlocksThatWereSummedBeforeItAndEachLeaseCountsForItsOwnPartOfIt() {
+        history = new ArrayList<>(history.subList(0, 1));
+        Event.Admit model = admissions(history(1)).values().iterator().next();
+        for (int seq = 2; seq < 3 * BLOCK; seq++) {
+            String id = "q" + seq;
+            Query query = model.query().withId(id).withLeaseS(seq == 2 ? 7200 : 30);
+            history.add(
+                    seq <= 3 || seq > 2 * BLOCK + 10
+                            ? new Event.Admit(seq, at(seq <= 3 ? 100 : 90_100), id, query, model.decision())
+                            : seq == BLOCK + 5
+                                    ? new Event.Release(seq, at(90_100), "q3", Lease.State.EXPIRED, null)
+                                    : new Event.Fence(seq, at(0), "other"));
+        }
+        try (UsageIndex index = index()) {
+            assertThat(coreHours(index, 0, 90_100) + coreHours(index, 90_100, 90_101))
+                    .isCloseTo(coreHours(index, 0, 90_101), within(1e-9))
+                    .isGreaterThan(200);
+            double afterwards = coreHours(index, 90_100, 90_101);
+
+            chronology = new Chronology(null, List.of(period(100, 90_100)), null, null);
+
+            assertThat(coreHours(index, 0, 90_101)).isCloseTo(4 * 7230 / 3600.0 + afterwards, within(1e-9));
+            assertThat(coreHours(index, 3700, 50_000)).isCloseTo(4, within(1e-9));
+            assertThat(coreHours(index, 7300, 90_100)).isZero();
+        }
+    }
+
+    @Test
+    void whatIsUndatedHasRowsOfItsOwnAndIsCountedOnce() {
+        try (UsageIndex index = index()) {
+            List<UsageRow> inside =
+                    index.page(range(1000, 2000, 0, null), AMPLE).rows();
+            double outside = coreHours(index, 500, 1000) + coreHours(index, 2000, 2500);
+            assertThat(index.page(range(500, 2500, 0, null), AMPLE).undated()).isNull();
+
+            chronology = new Chronology(null, null, List.of(period(1000, 2000), period(2500, 2600)), null);
+
+            assertThat(coreHours(index, 500, 2500)).isCloseTo(outside, within(1e-9));
+            assertThat(index.page(range(1200, 1300, 0, null), AMPLE).rows()).isEmpty();
+            List<UsageRow> undated = new ArrayList<>();
+            String cursor = null;
+            do {
+                Usage.Page page = index.page(range(500, 2500, 3, cursor), AMPLE);
+                undated.addAll(Objects.requireNonNullElse(page.undated(), List.of()));
+                cursor = page.next();
+            } while (cursor != null);
+            assertThat(sorted(undated)).isNotEmpty().isEqualTo(sorted(inside));
+        }
+    }
+
+    @Test
+    void eventsThatAnEarlierReleaseMovedByAGuessAreUndated() {
+        // A real log's dates do not step back by seconds, as those of this history do.
+        history.replaceAll(event -> DateCorrection.apply(
+                List.of(new DateCorrection(0, 1499, -20_000), new DateCorrection(1499, 1500, -10_000)), event));
+        try (UsageIndex index = index()) {
+            long all = admitted(index.page(range(0, 5000, 0, null), AMPLE).rows());
+            history.replaceAll(event -> DateCorrection.apply(List.of(new DateCorrection(0, 1500, 500_000_000)), event));
+
+            chronology = new Chronology(List.of(new DateCorrection(0, 1500, -500_000_000)), null, null, null);
+
+            Usage.Page page = index.page(range(-100, 5000, 0, null), AMPLE);
+            long late = history.stream()
+                    .skip(1500)
+                    .filter(Event.Admit.class::isInstance)
+                    .count();
+            assertThat(admitted(page.rows())).isEqualTo(late);
+            assertThat(admitted(page.undated())).isEqualTo(all - late);
+        }
+    }
+
+    private static long admitted(List<UsageRow> rows) {
+        return rows.stream()
+                .filter(row -> row.by().equals("tenant"))
+                .mapToLong(UsageRow::admitted)
+                .sum();
+    }
+
+    private static Chronology.Period period(int from, int to) {
+        return new Chronology.Period(at(from).toEpochMilli(), at(to).toEpochMilli());
     }
 
     @Test
@@ -265,7 +350,8 @@ class UsageIndexTest {
                                 earlier.getOrDefault(each.getKey(), new Account()),
                                 each.getKey(),
                                 at(from).toEpochMilli(),
-                                at(to).toEpochMilli()))
+                                at(to).toEpochMilli(),
+                                Chronology.NONE))
                 .filter(Objects::nonNull)
                 .toList();
         Usage.Page page = index.page(range(from, to, limit, null), AMPLE);
@@ -281,7 +367,7 @@ class UsageIndexTest {
 
     /** In one stretch, with no blocks. */
     private Map<Account.Key, Account> accountsAt(int seconds) {
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null, Chronology.NONE);
         history.stream()
                 .takeWhile(event -> event.seq() == 1 || event.time().isBefore(at(seconds)))
                 .forEach(meter::add);
@@ -298,7 +384,7 @@ class UsageIndexTest {
         return new UsageRange(at(from), at(to), List.of(Grouping.values()), limit, cursor, "team");
     }
 
-    private Map<String, Event.Admit> admissions() {
+    private static Map<String, Event.Admit> admissions(List<Event> history) {
         return history.stream()
                 .filter(Event.Admit.class::isInstance)
                 .map(Event.Admit.class::cast)
@@ -306,7 +392,7 @@ class UsageIndexTest {
     }
 
     private UsageIndex index() {
-        Map<String, Event.Admit> admissions = admissions();
+        Map<String, Event.Admit> admissions = admissions(history);
         return new UsageIndex(
                 folder,
                 (after, limit) -> {
@@ -319,7 +405,7 @@ class UsageIndexTest {
                     return page;
                 },
                 admissions::get,
-                () -> corrections,
+                () -> chronology,
                 BLOCK);
     }
 

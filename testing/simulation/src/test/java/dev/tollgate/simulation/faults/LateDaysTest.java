@@ -8,10 +8,8 @@ import static org.assertj.core.api.Assertions.within;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
-import dev.tollgate.ledger.usage.Account;
-import dev.tollgate.ledger.usage.Meter;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Link;
@@ -23,11 +21,9 @@ import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.World;
-import dev.tollgate.testing.KnownBug;
 import java.time.Duration;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -84,74 +80,51 @@ class LateDaysTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"36", "0 36", "36 0", "36 0 72", "0 0"})
-    void anEventAfterAnOutageAndACutIsReportedOnItsOwnDay(String outagesInHours) {
-        Regions regions = new Regions();
-        World world = regions.stage.world;
-        ReplicaGroup cell = world.group(NA);
-        List<Instant> times = new ArrayList<>();
-        regions.admit(regions.pinned(NA, "na1", 1));
-        times.add(Instant.ofEpochMilli(world.wallMs()));
-        regions.cutOff(NA);
-        for (String hours : outagesInHours.split(" ", -1)) {
-            cell.leader().crash();
-            world.moveDateOn(Duration.ofHours(Integer.parseInt(hours)));
-            for (int site = 0; site < 4; site++) {
-                world.setSiteDown(site, true);
-                world.setSiteDown(site, false);
-            }
-            cell.restore();
-            cell.elect(0, 0);
-            regions.stage.runFor(10);
-            regions.admit(regions.pinned(NA, "na1", 1));
-            times.add(Instant.ofEpochMilli(world.wallMs()));
-        }
-
-        world.network().heal();
-        regions.stage.runFor(30);
-        cell.leader().crash();
-        cell.restore();
-
-        for (int place = 0; place < times.size(); place++) {
-            assertThat(DateCorrection.apply(
-                                    cell.books().dateCorrections(),
-                                    regions.stage.admitted.get(place).event())
-                            .time())
-                    .as("admission %d", place)
-                    .isCloseTo(times.get(place), within(1, ChronoUnit.MINUTES));
-        }
-    }
-
-    @Test
-    @KnownBug("NEW2483")
-    void aLeaseDoesNotCountForAnOutageThatOutlastsIt() {
-        Regions regions = new Regions();
-        World world = regions.stage.world;
-        ReplicaGroup cell = world.group(NA);
-        Event.Amend topology = new Event.Amend(
-                1, Instant.ofEpochMilli(world.wallMs()), regions.estate().charter());
-        Meter meter = new Meter(Meter.Mark.START, topology, key -> new Account(), earlier -> null);
-        regions.stage.watch(new Watcher() {
+    @CsvSource({"-30 0, false", "-30 -1 0, false", "-30 0, true", "-30 -1 0, true", "30 1 0, true"})
+    void aFounderWithAWrongDateIsCorrectedHoweverItIsSetRight(String errorsInDays, boolean withElections) {
+        ClusterConfig config = ClusterConfig.found(new Topology(
+                List.of(new Site("na0", "na", 1, 100), new Site("na1", "na", 1, 100)),
+                List.of(new Link("na0", "na1", 10, 0.02, 20))));
+        long[] errorsMs = Arrays.stream(errorsInDays.split(" ", -1))
+                .mapToLong(days -> Long.parseLong(days) * DAY_MS)
+                .toArray();
+        World world = new World(new Estate(config), Policies.named(Policies.DEFAULT));
+        List<Event> admissions = new ArrayList<>();
+        // An opening bears the world's date, so here that is the founder's, and the true one differs.
+        world.moveDateOn(Duration.ofMillis(100 * DAY_MS + errorsMs[0]));
+        world.found(config, new Watcher() {
             @Override
-            public void recorded(int home, Event event) {
-                if (home == NA) {
-                    meter.add(event);
+            public void recorded(int cell, Event event) {
+                if (event instanceof Event.Admit) {
+                    admissions.add(event);
                 }
             }
         });
-        String id = regions.admit(regions.pinned(NA, "na1", 1).withLeaseS(30));
-        cell.leader().crash();
-        world.moveDateOn(Duration.ofDays(7));
-        cell.restore();
-        cell.elect(0, 0);
-        regions.stage.runFor(10);
-        regions.complete(id);
+        ReplicaGroup cell = world.group(0);
+        long trueAheadMs = -errorsMs[0];
+        world.setDateError(1, trueAheadMs);
+        List<Long> timesMs = new ArrayList<>();
+        for (long errorMs : errorsMs) {
+            world.setDateError(0, trueAheadMs + errorMs);
+            world.scheduler().runUntil(world.scheduler().now() + 20 * Scheduler.SECOND);
+            world.ask(0, 0, new Request.Submit(new Regions().costing(NA, 0.1).withId("q" + errorMs), 5000), any -> {});
+            timesMs.add(world.wallMs() + trueAheadMs);
+            world.scheduler().runUntil(world.scheduler().now() + 5 * Scheduler.SECOND);
+            if (withElections && errorMs != 0) {
+                cell.leader().crash();
+                cell.restore();
+                cell.elect(0, 0);
+            }
+        }
 
-        assertThat(meter.accounts().values())
-                .as("the core-hours of one core with a lease of 30 s")
-                .extracting(account -> account.coreHours)
-                .isNotEmpty()
-                .allSatisfy(coreHours -> assertThat(coreHours).isLessThan(1));
+        Chronology chronology = cell.books().dates().chronology();
+        assertThat(chronology.undated()).isEmpty();
+        assertThat(admissions).hasSameSizeAs(timesMs);
+        for (int place = 0; place < timesMs.size(); place++) {
+            assertThat(chronology.correct(admissions.get(place)).time().toEpochMilli())
+                    .as("admission %d", place)
+                    .isCloseTo(timesMs.get(place), within(60_000L));
+        }
     }
 
     @Test

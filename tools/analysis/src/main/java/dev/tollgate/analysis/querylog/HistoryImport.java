@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.querylog.SortedRows.Row;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Input;
@@ -62,6 +63,8 @@ public final class HistoryImport implements Closeable {
 
     private long queries;
     private long resizesLeftOut;
+    private long undatedLeftOut;
+    private Chronology chronology = Chronology.NONE;
 
     /** The estate is the cluster's as it is now. Rows past {@code memoryBytes} go to the scratch folder. */
     public HistoryImport(Estate estate, Path scratch, long memoryBytes) {
@@ -70,9 +73,15 @@ public final class HistoryImport implements Closeable {
         rows = new SortedRows(Comparator.comparingLong(Row::atNanos).thenComparing(Row::id), scratch, memoryBytes);
     }
 
-    /** Takes a stretch of one cell's history in order, and then {@link #endHistory}. */
+    public void beginHistory(Chronology ofCell) {
+        chronology = ofCell;
+    }
+
+    /** Takes a stretch of one cell's history in order, with its dates corrected, and then {@link #endHistory}. */
     public void add(Event event) {
-        if (event instanceof Event.Admit admit) {
+        if ((event instanceof Event.Admit || event instanceof Event.Reject) && chronology.isUndated(event)) {
+            undatedLeftOut++;
+        } else if (event instanceof Event.Admit admit) {
             admitted(admit);
         } else if (event instanceof Event.Release release) {
             addReleased();
@@ -101,6 +110,10 @@ public final class HistoryImport implements Closeable {
     /** Refused ones whose query is not in the trace. */
     public long resizesLeftOut() {
         return resizesLeftOut;
+    }
+
+    public long undatedLeftOut() {
+        return undatedLeftOut;
     }
 
     public long queries() {
@@ -209,7 +222,11 @@ public final class HistoryImport implements Closeable {
     }
 
     private double lastRunsS(Stage stage, Query query) {
-        double ownS = stage.heldS - lag.secondsFor(query, stage.admit.decision().placement());
+        long fromMs = stage.admit.time().toEpochMilli();
+        long lapsedMs = chronology.lapsedMs(fromMs, fromMs + (long) (stage.heldS * 1e3), Chronology.leaseMs(query));
+        double ownS = stage.heldS
+                - lapsedMs / 1e3
+                - lag.secondsFor(query, stage.admit.decision().placement());
         return stage.refusals.stream()
                 .mapToDouble(refusal -> secondsBetween(stage.admit.time(), refusal.time()))
                 .reduce(Math.max(0, ownS), Math::max);

@@ -49,9 +49,7 @@ public final class Chargeback {
 
     /** @param corePrices USD for a core and hour, by site. Empty leaves cores unpriced. */
     public Chargeback(Usage usage, Topology topology, Map<String, Double> corePrices) {
-        this.usage = usage;
-        this.corePrices = corePrices;
-        tenants = new TenantTree(topology);
+        this(usage, new TenantTree(topology), corePrices);
         Set<String> sites = new HashSet<>(Set.of(OTHER_SITES));
         topology.sites().stream().map(Site::name).forEach(sites::add);
         usage.rows(Grouping.SITE).forEach(row -> sites.add(row.place())); // Some may have been removed since.
@@ -64,6 +62,17 @@ public final class Chargeback {
                         "--core-price", "is " + usd + " for " + site + ". Give 0 to 1,000,000.");
             }
         });
+    }
+
+    private Chargeback(Usage usage, TenantTree tenants, Map<String, Double> corePrices) {
+        this.usage = usage;
+        this.tenants = tenants;
+        this.corePrices = corePrices;
+    }
+
+    /** Charges other usage alike. */
+    public Chargeback of(Usage other) {
+        return new Chargeback(other, tenants, corePrices);
     }
 
     /** Reads prices that are written as {@code SITE=USD}. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.TraceReader;
+import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
@@ -47,6 +48,8 @@ class HistoryImportTest {
               - {a: b, b: c, gbps: 1, usd_per_gb: 0, rtt_ms: 30}
               - {a: a, b: d, gbps: 1, usd_per_gb: 0, rtt_ms: 90}
             """);
+
+    private Chronology chronology = Chronology.NONE;
 
     @TempDir
     Path folder;
@@ -244,6 +247,26 @@ class HistoryImportTest {
         assertThat(replay(WIDE, trace(WIDE, stages)).admitted()).isEqualTo(10);
     }
 
+    @Test
+    void aQueryRunsOnlyItsLeaseIntoAnOutageAndAnUndatedOneIsLeftOut() throws IOException {
+        long startMs = START.toEpochMilli();
+        chronology = new Chronology(
+                null,
+                List.of(new Chronology.Period(startMs + 10_000, startMs + 90_000)),
+                List.of(new Chronology.Period(startMs + 92_000, startMs + 94_000)),
+                null);
+
+        List<TraceLine> trace = trace(
+                admit(0, query("long", "t", 1).withLeaseS(20)),
+                release(91, "long"),
+                admit(93, query("undated", "t", 1)),
+                release(95, "undated"));
+
+        assertThat(trace)
+                .singleElement()
+                .satisfies(line -> assertThat(line.runsS()).isBetween(30.0, 31.0));
+    }
+
     private static ReplaySummary replay(Estate estate, List<TraceLine> trace) {
         return Replay.run(
                 estate.topology(), trace, ReplayOptions.of(Policies.named(Policies.DEFAULT)), ReplayObserver.NONE);
@@ -257,6 +280,7 @@ class HistoryImportTest {
         Path file = folder.resolve("trace.jsonl");
         try (HistoryImport history = new HistoryImport(estate, folder, 1 << 20);
                 OutputStream out = Files.newOutputStream(file)) {
+            history.beginHistory(chronology);
             List.of(events).forEach(history::add);
             history.endHistory(START.plusSeconds(100));
             history.writeTo(out);
