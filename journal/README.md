@@ -100,6 +100,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Sharing out a link](spare-links.md)
 - [Telling an operator what is wrong, and what happened](activity.md)
 - [Usage over a long history](usage.md)
+- [Outages, and events that nobody can date](stated-time.md)
 - [A full heap, and reports that delayed admissions](size.md)
 - [Figures that show their doubt](figures.md)
 - [Figures that a trace can bear](true-figures.md)

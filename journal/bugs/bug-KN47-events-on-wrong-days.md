@@ -21,3 +21,5 @@ The second took every jump in a doubt for an old error. A tester showed that, wi
 The first replaces an expected failure that wanted the right date in the event itself, while the cell was still cut off. Only trust in one machine's date could give that.
 
 **Cost.** From level 4, a snapshot has three numbers for each correction. Each replica sums its history again if a summed block is corrected. Events from before level 4 are not corrected.
+
+The inference has since been replaced by [statements of the leader](../stated-time.md), and the first test is now `ReportedTimeTest.anEventAfterAnOutageAndACutIsReportedOnItsOwnDayOrOnNone`.

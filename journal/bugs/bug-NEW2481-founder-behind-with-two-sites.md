@@ -9,3 +9,5 @@ Found by a tester that was a model, on real processes. It was 30 days behind, an
 **Fix.** A step as wide as the doubt has gone from one site's date to the other's, and so is a correction. A pause that lasts just that long, to within a minute, is taken for one too, which is part of [NEW2310](bug-NEW2310-outage-and-a-wrong-leader.md).
 
 **Test.** `ProvenDaysTest.aStepToTheOtherSitesDateCorrectsAFounderThatWasBehindAndAPauseDoesNot`. The first case now holds.
+
+That rule has since been replaced by [statements of the leader](../stated-time.md), and the test by `LateDaysTest.aFounderWithAWrongDateIsCorrectedHoweverItIsSetRight`.

@@ -337,7 +337,9 @@ class LateInputsTest implements Outbox {
     void aDeposedOwnerIgnoresTheReturnOfWhatItsSuccessorLent() {
         hear(2, 0, 700, null, List.of());
         pass(1000);
-        assertThat(proposed).as("all but the note of the sender's progress").allMatch(Entry.Seen.class::isInstance);
+        assertThat(proposed)
+                .as("all but the note of the sender's progress, and what every new leader states of the time")
+                .allMatch(entry -> entry instanceof Entry.Seen || entry instanceof Entry.TimeStated);
     }
 
     @Test

@@ -222,7 +222,7 @@ class ActivityTest {
         nowMs += 5 * HOUR_MS;
         apply(new Entry.TimeStated(false, 5 * HOUR_MS, null, true, List.of(), List.of()));
 
-        assertThat(view().since()).isEqualTo(Instant.ofEpochMilli(nowMs));
+        assertThat(view().recordedSince()).isEqualTo(Instant.ofEpochMilli(nowMs));
         assertThat(view().admitted()).containsOnly(0);
         assertThat(view().tenants()).extracting(ActivityView.TenantUse::running).containsExactly(1L);
     }
