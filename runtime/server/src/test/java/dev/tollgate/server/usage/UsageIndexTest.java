@@ -244,7 +244,7 @@ class UsageIndexTest {
         history.replaceAll(event -> DateCorrection.apply(
                 List.of(new DateCorrection(0, 1499, -20_000), new DateCorrection(1499, 1500, -10_000)), event));
         try (UsageIndex index = index()) {
-            long all = admitted(index.page(range(0, 5000, 0, null), AMPLE).rows());
+            long all = admitted(index.page(range(-100, 5000, 0, null), AMPLE).rows());
             history.replaceAll(event -> DateCorrection.apply(List.of(new DateCorrection(0, 1500, 500_000_000)), event));
 
             chronology = new Chronology(List.of(new DateCorrection(0, 1500, -500_000_000)), null, null, null);
