@@ -40,4 +40,14 @@ public record Assignment(
             Require.between("leases_end_in_s", leasesEndInS, 0, Query.MAX_LEASE_S);
         }
     }
+
+    /** Throws an {@link InvalidInputException} if it has a field that some node would drop. */
+    public void checkLevel(ClusterConfig inForce) {
+        if (restores != null) {
+            Capability.RESTORED_CELLS.requireFor("restores", inForce.featureLevel());
+        }
+        if (topology != null) {
+            topology.checkNewTenants(inForce.topology().tenants(), inForce.featureLevel());
+        }
+    }
 }

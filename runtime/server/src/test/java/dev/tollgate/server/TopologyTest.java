@@ -14,6 +14,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.server.routing.Envelope;
 import java.io.IOException;
@@ -35,6 +36,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class TopologyTest {
     private static final ClusterConfig FIRST = Nodes.THREE_CELLS;
+    private static final ClusterConfig OF_LAST_RELEASE = FIRST.foundedAt(FeatureLevel.LAST_RELEASE);
     private static final Topology WITH_AMS = new Topology(
             Stream.concat(FIRST.topology().sites().stream(), Stream.of(new Site("ams", "eu", 1, 8)))
                     .toList(),
@@ -126,6 +128,37 @@ class TopologyTest {
                         .status())
                 .isEqualTo(409);
         assertThat(eu.held).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"preemptible", "can_slow"})
+    void aFieldThatAnOldLeaderWouldSkipReachesNoLeaderUntilTheLevelHasRisen(String field) throws Exception {
+        startAtTheLastRelease();
+        String tooNew = "{\"" + field + "\": true," + query("").substring(1);
+
+        assertThat(answered(() -> agent.put("/v1/queries/q@iad", tooNew)).at("/field"))
+                .isEqualTo(field);
+        assertThat(answered(() -> agent.post("/v1/quote", tooNew)).at("/field")).isEqualTo(field);
+
+        ClusterConfig raised = new Amendment(OF_LAST_RELEASE, List.of()).raise(FeatureLevel.LATEST);
+        eu.answers = request -> request instanceof Request.Sync ? synced(raised) : null;
+        assertThat(answered(() -> agent.put("/v1/queries/q@iad", tooNew)).at("/decision"))
+                .isEqualTo("admit");
+    }
+
+    @Test
+    void aNewCellComesWithNoLimitThatAnOldLeaderWouldSkip() throws Exception {
+        startAtTheLastRelease();
+        String body = "{\"create\": true, \"sites\": [\"ams\"], \"topology\": %s}"
+                .formatted(Json.text(new Topology(
+                        WITH_AMS.sites(),
+                        WITH_AMS.links(),
+                        List.of(new TenantLimit("t", 5.0, null, null)
+                                .toBuilder().maxRunning(2).build()))));
+
+        assertThat(answered(() -> agent.put("/v1/cells/me?base_version=1", body))
+                        .at("/field"))
+                .isEqualTo("tenants[0].max_running");
     }
 
     @Test
@@ -335,6 +368,11 @@ class TopologyTest {
                 .isEqualTo("from");
         assertThat(agent.get("/v1/queries?state=refused&to=%2B999999999-01-01").at("/field"))
                 .isEqualTo("to");
+    }
+
+    private void startAtTheLastRelease() throws IOException {
+        List.of(eu, us, ap).forEach(leader -> goBy(leader, OF_LAST_RELEASE));
+        start(OF_LAST_RELEASE, eu, us, ap);
     }
 
     private void start(ClusterConfig founding, ScriptedReplica... leaders) throws IOException {

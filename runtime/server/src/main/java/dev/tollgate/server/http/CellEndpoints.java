@@ -110,6 +110,8 @@ final class CellEndpoints {
                                 "Every cell must answer, or be fenced. These do not: " + String.join(", ", silent)
                                         + ".");
                     }
+                    // A leader of an earlier release would skip a newer field, and make the move without it.
+                    move.assignment().checkLevel(cluster.estate().charter());
                     return cluster.askFirstCell(move, deadline);
                 })
                 .thenCompose(answer -> answer instanceof Answer.Synced synced

@@ -36,6 +36,8 @@ public final class ClusterRouter {
     public static final long ASK_AGAIN_MS = 200;
 
     private static final long FENCE_CHECK_EVERY_MS = 2000;
+    private static final Answer LEVEL_UNCHECKED = new Answer.Unavailable(
+            "The query has a field that needs every node to run this release, and the topology cannot be read.");
     private static final Answer SITE_UNCHECKED = new Answer.Unavailable(
             "The request names a site that this node does not know, and the topology cannot be read.");
 
@@ -103,6 +105,32 @@ public final class ClusterRouter {
     /** Asks the ID's home. A site that this node has not heard of may be new, so the charter is read before refusing. */
     public void askHome(String id, Request request, Deadline deadline, Consumer<Answer> done) {
         Query query = BulkyMessages.queryOf(request);
+        if (query == null || refusalForLevel(query) == null) {
+            askHomeAndConfirm(id, request, query, deadline, done);
+            return;
+        }
+        // A leader of an earlier release would skip the new field, and decide another query. The level may have risen.
+        var unused = refreshBy(deadline).thenAccept(refreshed -> {
+            Answer refusal = refusalForLevel(query);
+            if (refusal == null) {
+                askHomeAndConfirm(id, request, query, deadline, done);
+            } else {
+                done.accept(refreshed instanceof Answer.Synced ? refusal : LEVEL_UNCHECKED);
+            }
+        });
+    }
+
+    private @Nullable Answer refusalForLevel(Query query) {
+        try {
+            estate().checkLevel(query);
+            return null;
+        } catch (InvalidInputException tooNew) {
+            return new Answer.Invalid(tooNew.field(), tooNew.problem());
+        }
+    }
+
+    private void askHomeAndConfirm(
+            String id, Request request, @Nullable Query query, Deadline deadline, Consumer<Answer> done) {
         findHome(id, request, deadline, answer -> {
             if (query != null
                     && answer instanceof Answer.Invalid invalid
