@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Outcome;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
@@ -63,19 +65,22 @@ class ArchiveTest {
         }
     }
 
-    /** Straight from level 3, so the old events are digested while they are being migrated. */
+    /** From level 3 by way of 4 at once, so the old events are digested while they are being migrated. */
     @Test
     void aCellThatRestartsDuringItsMigrationArchivesNothingUntilItHasComparedItsOldEvents() throws Exception {
         try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)
                 .foundedAt(FeatureLevel.THREE)
-                .archivingIn(store())
-                .startAll()) {
-            List<QueryRecord> settled = cell.settle("old", 60);
-            cancelMany(cell, 20_000);
-            cell.awaitAgreement();
-            List<Event> events = TestCell.history(cell.get(cell.leader()));
+                .archivingIn(store())) {
+            OldRelease old = new OldRelease(cell, 3, 0);
+            List<QueryRecord> settled = IntStream.range(0, 60)
+                    .mapToObj(number -> settle(old, number))
+                    .toList();
+            cancelMany(old, 20_000);
+            List<Event> events = new ArrayList<>();
+            while (events.addAll(old.leader.history().events(events.size(), Integer.MAX_VALUE))) {}
+            old.stop();
 
-            cell.ask(new Request.RaiseFeatureLevel(FeatureLevel.FIVE));
+            cell.startAll().ask(new Request.RaiseFeatureLevel(FeatureLevel.FIVE));
             TestCell.awaitTrue(() -> cell.get(1).historySize().sealedSegments() > 0);
             cell.stopAll();
             cell.startAll();
@@ -99,12 +104,21 @@ class ArchiveTest {
         }
     }
 
-    private static void cancelMany(TestCell cell, int count) {
+    /** Completed, cancelled and rejected in turn. */
+    private static QueryRecord settle(OldRelease old, int number) {
+        String id = "old" + number;
+        if (number % 3 < 2) {
+            old.apply(new Entry.Admit(Samples.query(id), Samples.admission(id)));
+        }
+        Entry ending = number % 3 == 0 ? new Entry.Complete(id, null) : new Entry.Cancel(id);
+        return ((Outcome.Found) old.apply(ending).outcomes().get(0)).record();
+    }
+
+    private static void cancelMany(OldRelease old, int count) {
         for (int first = 0; first < count; first += 500) {
-            Replica leader = cell.get(cell.leader());
-            IntStream.range(first, first + 500)
-                    .forEach(id -> leader.request(new Request.Cancel("many" + id), answer -> {}));
-            cell.ask(new Request.Sync());
+            old.apply(IntStream.range(first, first + 500)
+                    .mapToObj(id -> new Entry.Cancel("many" + id))
+                    .toArray(Entry[]::new));
         }
     }
 
