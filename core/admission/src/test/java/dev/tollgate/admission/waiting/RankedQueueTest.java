@@ -50,13 +50,13 @@ class RankedQueueTest implements Outbox, RankedQueue.Ranking {
     private long ranksComputed;
 
     @ParameterizedTest
-    @ValueSource(ints = {1, 3, 40})
-    void theFirstIsTheOneThatAScanWouldFind(int tenants) {
+    @CsvSource({"1, 3000, 70", "3, 3000, 70", "40, 3000, 70", "17, 10000, 300", "200, 10000, 300"})
+    void theFirstIsTheOneThatAScanWouldFind(int tenants, int steps, int crowding) {
         Random random = new Random(tenants);
         List<Attempt> waiting = new ArrayList<>();
         List<Attempt> admitted = new ArrayList<>();
-        for (int step = 0; step < 3000; step++) {
-            if (waiting.isEmpty() || random.nextInt(100 + waiting.size()) < 70) {
+        for (int step = 0; step < steps; step++) {
+            if (waiting.isEmpty() || random.nextInt(100 + waiting.size()) < crowding) {
                 waiting.add(join(step, random.nextInt(tenants), random));
             } else if (admitted.isEmpty() || random.nextBoolean()) {
                 admitted.add(admit(waiting.remove(random.nextInt(waiting.size()))));

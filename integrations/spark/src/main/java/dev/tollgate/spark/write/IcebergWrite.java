@@ -113,14 +113,18 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
         } catch (Exception fault) {
             throw explained(fault);
         }
+        commit(batch, written);
+        write.refreshCache().apply();
+        return new InternalRow[0];
+    }
+
+    void commit(BatchWrite batch, WriterCommitMessage[] written) {
         try {
             batch.commit(written);
         } catch (RuntimeException fault) {
             batch.abort(written); // It deletes the files only if it knows that the commit was not made.
             throw fault instanceof CleanableFailure ? fault : unknownCommit(fault);
         }
-        write.refreshCache().apply();
-        return new InternalRow[0];
     }
 
     /** The JDBC catalog reports a connection that broke after its commit as a plain failure. */

@@ -6,11 +6,13 @@ import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimit;
+import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.testing.KnownBug;
 import java.util.List;
@@ -201,6 +203,32 @@ class LostPartiesTest {
 
         regions.ask(id, repeats ? new Request.Complete(id, null) : new Request.Get(id));
         regions.stage.world.group(EU).stop();
+        regions.stage.runFor(200);
+
+        assertThat(regions.fits(regions.pinned(AP, "ap1", 320)))
+                .as("the room is back")
+                .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void theRoomComesBackIfItsBorrowerIsLostJustAfterTheArchiveHasShownTheRelease(boolean submits) {
+        Query query = regions.pinned(EU, "ap1", 320).withLeaseS(86_400);
+        String id = regions.admit(query);
+        ReplicaGroup borrower = regions.stage.world.group(EU);
+        regions.stage.runFor(10);
+        regions.cutOff(AP);
+        regions.stage.scheduler.after(Scheduler.micros(0.4), regions.stage.world.network()::heal);
+        borrower.leader().request(new Request.Complete(id, null), unheard -> {});
+        regions.stage.runFor(0.1);
+        long released = borrower.books().lastSeq();
+        borrower.archive().uploadUpTo(released);
+        regions.stage.runFor(0.2);
+        assertThat(borrower.books().progress().archivedSeq()).isEqualTo(released);
+
+        assertThat(regions.ask(id, submits ? new Request.Submit(query, 10_000) : new Request.Get(id)))
+                .isInstanceOf(Answer.Recorded.class);
+        borrower.stop();
         regions.stage.runFor(200);
 
         assertThat(regions.fits(regions.pinned(AP, "ap1", 320)))
