@@ -1,5 +1,5 @@
 # shellcheck shell=bash
-# What docs/runbook.md calls. Source it in bash, in the folder that holds kit/. It needs jq, curl and ssh.
+# What docs/runbook.md calls. Source it in bash, in the folder that holds kit/. It needs jq, curl, openssl and ssh.
 
 export TOLLGATE_URL TOLLGATE_CA TOLLGATE_TOKEN
 TOLLGATE_URL=$(jq -r '[.nodes[] | select(.role == "agent").url] | join(",")' kit/cluster.json)
@@ -48,9 +48,32 @@ await() {
   done
 }
 
-# api ARGUMENT...: curl, as the operator.
+# unrevoked_key URL LIST: the hash of that node's key, if the authority has signed its certificate and the list lacks it.
+unrevoked_key() {
+  local address=${1#https://} shown
+  address=${address%%/*}
+  if ! shown=$(timeout 20 openssl s_client -connect "$address" -CAfile "$TOLLGATE_CA" -verify_return_error </dev/null 2>/dev/null); then
+    echo "$address shows no certificate that the authority has signed." >&2
+    return 1
+  fi
+  if ! jq -e --arg hash "$(openssl x509 -outform der <<<"$shown" | openssl dgst -sha256 -r | cut -d' ' -f1)" \
+    --arg name "$(openssl x509 -noout -subject -nameopt multiline <<<"$shown" | sed -n 's/^ *commonName *= //p')" \
+    --argjson from "$(date -d "$(openssl x509 -noout -startdate <<<"$shown" | cut -d= -f2)" +%s)" \
+    'all(.sha256[]; . != $hash) and $from >= (.valid_from_before[$name] // 0)' "$2" >/dev/null; then
+    echo "$address is not trusted, by $2. If it is one of your nodes, give it its files from the kit." >&2
+    return 1
+  fi
+  openssl x509 -noout -pubkey <<<"$shown" | openssl pkey -pubin -outform der | openssl dgst -sha256 -binary | base64
+}
+
+# api ARGUMENT... URL: curl, as the operator. It reads no revoked.json, so it is held to a key that has been checked.
 api() {
-  curl -fsS --max-time 20 --cacert "$TOLLGATE_CA" -H @<(echo "Authorization: Bearer $TOLLGATE_TOKEN") "$@"
+  local key pin=() list=${TOLLGATE_CA%/*}/revoked.json
+  if [ -e "$list" ]; then
+    key=$(unrevoked_key "${*: -1}" "$list") || return
+    pin=(--pinnedpubkey "sha256//$key")
+  fi
+  curl -fsS --max-time 20 --cacert "$TOLLGATE_CA" "${pin[@]}" -H @<(echo "Authorization: Bearer $TOLLGATE_TOKEN") "$@"
 }
 
 # quotes NODE: fails unless a query gets from the node to its cell's leader and back, which shows that their releases agree.
