@@ -50,6 +50,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Restoring a cell as a new generation](restore.md)
 - [Recovering from an overload, and losses near the peak](overload.md)
 - [The feature level](feature-level.md)
+- [Uniting 0.5.0 with the unreleased features](union.md)
 - [Old data migrates once](old-data-migrates-once.md)
 - [Splitting what every feature touches](room-to-grow.md)
 - [Founding, and cells that go back in time](founding.md)

@@ -34,7 +34,7 @@ A cell that 0.5.0 raised may still have level-3 records after its checkpoint. If
 ## What remains
 
 - Two histories left the same bytes, so a lease that had in fact outlasted the lapse is lost, and later events get other numbers. The replica logs both.
-- An admission that the old ledger refused in a race, and that was never decided again, can be kept.
+- An admission that the old ledger refused in a race, and that was never decided again or was only cancelled, can be kept.
 
 ## How it was checked
 

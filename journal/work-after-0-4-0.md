@@ -2,6 +2,7 @@
 
 Commit 55539368, which is in the history of main, holds work that was never released. Its own commits were lost, so it is one commit of their tree.
 It has live deadlines, preemptible and rigid work, nested limits, archives in object stores, standby replicas, restores as a new generation, and changes for speed and scale. It changed feature level 3, so its formats cannot be taken as they are.
+It has since been [united with 0.5.0](union.md).
 
 ## Its fixes
 

@@ -4,6 +4,7 @@ import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Speed;
 import dev.tollgate.spark.PlacementException;
 import java.time.Duration;
@@ -26,7 +27,11 @@ record Lease(Reservation reservation) {
 
     /** For its tasks. */
     Duration timeLeft() {
-        return reservation.remaining().minus(reservation.placement().rigid() ? RIGID_STOP_MARGIN : STOP_MARGIN);
+        return timeLeft(reservation.remaining(), reservation.placement());
+    }
+
+    static Duration timeLeft(Duration remaining, Placement placement) {
+        return remaining.minus(placement.rigid() ? RIGID_STOP_MARGIN : STOP_MARGIN);
     }
 
     boolean isHeld() {

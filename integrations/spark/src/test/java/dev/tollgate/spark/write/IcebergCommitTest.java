@@ -76,9 +76,9 @@ class IcebergCommitTest {
 
     private void insert() throws Exception {
         var state = spark.sessionState();
-        var append = (AppendDataExec)
-                state.executePlan(state.sqlParser().parsePlan("INSERT INTO ice.db.t SELECT 7"), CommandExecutionMode.SKIP())
-                        .executedPlan();
+        var append = (AppendDataExec) state.executePlan(
+                        state.sqlParser().parsePlan("INSERT INTO ice.db.t SELECT 7"), CommandExecutionMode.SKIP())
+                .executedPlan();
         BatchWrite batch = append.write().toBatch();
         try (DataWriter<InternalRow> writer =
                 batch.createBatchWriterFactory(new PhysicalWriteInfoImpl(1)).createWriter(0, 0)) {
@@ -93,7 +93,8 @@ class IcebergCommitTest {
     private void trigger(String when, String fault) throws SQLException {
         try (Connection database = DriverManager.getConnection(catalog());
                 Statement statement = database.createStatement()) {
-            statement.execute("CREATE TRIGGER fault %s UPDATE ON iceberg_tables BEGIN SELECT %s; END".formatted(when, fault));
+            statement.execute(
+                    "CREATE TRIGGER fault %s UPDATE ON iceberg_tables BEGIN SELECT %s; END".formatted(when, fault));
         }
     }
 
