@@ -1,5 +1,7 @@
 package dev.tollgate.replica.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.replica.store.Lineup;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Starts;
@@ -20,18 +22,18 @@ import org.jspecify.annotations.Nullable;
  */
 record PeerStatus(long incarnation, long term, Position last, boolean current, Details details) {
     /**
-     * These travel by their names.
+     * These travel by their names. Only a release before 0.5.0 leaves out the roster, the founding, the terms or the ledger,
+     * and its answer counts as a fault.
      *
      * @param voters by its log, with both the old and the new ones while they change
      * @param listed how many replicas its configuration file lists
-     * @param starts its stored {@link Roster}. Null from the release before this one, which passes over it.
-     * @param joined those of the roster's starts that were about to take part. Null if it does not tell them apart.
-     * @param founding the digest of what its log starts from. Null likewise.
+     * @param starts its stored {@link Roster}
+     * @param joined those of the roster's starts that were about to take part.
+     * @param founding the digest of what its log starts from.
      * @param origin what tells its cell from one that was founded alike, or zero
-     * @param terms the latest terms of its records. Null from the release before this one.
+     * @param terms the latest terms of its records
      * @param tailTerms the first entry of each term beyond what it knows to be committed, or null if it does not say
-     * @param ledger null from release 0.4.0 or earlier, whose answer counts as a fault
-     * @param brisk its disk and processor have kept {@link Pace}. False from those releases.
+     * @param brisk its disk and processor have kept {@link Pace}.
      * @param resting it is ailing, or was too slow as the leader, and does not want the lead back yet
      * @param vitals null from release 0.5.0 or earlier
      * @param lineup null in a cell that has never had standbys
@@ -103,10 +105,8 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
         return details.leads;
     }
 
-    /** Its stored {@link Roster}, or null if it keeps none. */
-    @Nullable
     Starts roster() {
-        return details.starts == null ? null : new Starts(details.starts, details.joined, null, false);
+        return new Starts(requireNonNull(details.starts), details.joined, null, false);
     }
 
     @Nullable

@@ -1,5 +1,7 @@
 package dev.tollgate.replica.raft;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Terms;
 import java.util.Collection;
@@ -7,6 +9,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,14 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Every replica comes to the same result from the same answers.
  */
 final class Provenance {
-    /** What one replica says of its folder. {@code terms} is null from the release before this one. */
-    record Folder(
-            String name,
-            boolean sealed,
-            boolean starting,
-            long term,
-            Position last,
-            @Nullable Terms terms) {
+    /** What one replica says of its folder. */
+    record Folder(String name, boolean sealed, boolean starting, long term, Position last, Terms terms) {
         static Folder of(String name, PeerStatus status) {
             return new Folder(
                     name,
@@ -31,7 +28,7 @@ final class Provenance {
                     status.isStarting(),
                     status.term(),
                     status.last(),
-                    status.details().terms());
+                    requireNonNull(status.details().terms()));
         }
     }
 
@@ -56,14 +53,8 @@ final class Provenance {
         if (!folder.starting || folder.last.equals(Position.NONE) || trusted.contains(folder)) {
             return false;
         }
-        Terms own = folder.terms;
-        List<Terms> known = trusted.stream()
-                .map(Folder::terms)
-                .filter(terms -> own != null && terms != null)
-                .toList();
-        return folder.sealed
-                ? own != null && known.stream().anyMatch(own::conflictWith)
-                : own == null || known.stream().noneMatch(own::endIn);
+        Stream<Terms> known = trusted.stream().map(Folder::terms);
+        return folder.sealed ? known.anyMatch(folder.terms::conflictWith) : known.noneMatch(folder.terms::endIn);
     }
 
     /**

@@ -10,7 +10,6 @@ import dev.tollgate.replica.store.Founding;
 import dev.tollgate.replica.store.Lineup;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Seal;
-import dev.tollgate.replica.store.Starts;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -235,8 +234,7 @@ final class Recovery {
         Set<String> voters = new HashSet<>(log.last().equals(Position.NONE) ? List.of() : log.voters());
         Set<String> joined = new HashSet<>(roster.saved().joined().keySet());
         for (PeerStatus status : heard) {
-            Starts theirs = status.roster();
-            joined.addAll(theirs == null ? members.all() : theirs.joined().keySet());
+            joined.addAll(status.roster().joined().keySet());
             if (!status.last().equals(Position.NONE)) {
                 voters.addAll(status.details().voters());
             }

@@ -76,16 +76,10 @@ final class Roster {
         return one.compareTo(other) >= 0 ? one : other;
     }
 
-    /** A process of an earlier release has no number. If it is seen to start, as in a downgrade, it is given one. */
-    void heard(String name, PeerStatus status) {
+    void heard(PeerStatus status) {
         Starts theirs = status.roster();
-        Start last = latest.get(name);
-        if (theirs != null) {
-            theirs.byReplica().forEach((replica, start) -> note(replica, new Claim(start, false)));
-            theirs.joined().forEach((replica, start) -> note(replica, new Claim(start, true)));
-        } else if (status.isStarting() && last != null && last.incarnation() != status.incarnation()) {
-            note(name, new Claim(new Start(last.number() + 1, status.incarnation(), last.line()), true));
-        }
+        theirs.byReplica().forEach((replica, start) -> note(replica, new Claim(start, false)));
+        theirs.joined().forEach((replica, start) -> note(replica, new Claim(start, true)));
     }
 
     long incarnation() {
@@ -97,13 +91,10 @@ final class Roster {
         return start == null || start.incarnation() == process;
     }
 
-    /** Whether that replica has stored all that this process claims. One of an earlier release stores nothing. */
+    /** Whether that replica has stored all that this process claims. */
     boolean isKnownTo(PeerStatus status) {
         Starts theirs = status.roster();
         Claim claim = own;
-        if (theirs == null) {
-            return hasNumber();
-        }
         return claim.start.equals(theirs.byReplica().get(self))
                 && (!claim.joined || claim.start.equals(theirs.joined().get(self)));
     }

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ProvenanceTest {
     /**
      * A folder is {@code running}, or starts {@code sealed} or as a {@code copy}. Then come its terms, each with a letter
-     * for its stamp or a dash for none. {@code old} is of the last release, which tells no terms.
+     * for its stamp or a dash for none.
      */
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -21,8 +21,6 @@ class ProvenanceTest {
             copy 1z                   | running 1x         | running 1x         | false | a   | ''
             copy 1x 2-                | running 1x 2y      | running 1x 2y      | false | a   | ''
             copy 1x                   | running 2y         | running 2y         | false | a   | ''
-            copy 1x                   | old 1x             | old 1x             | false | a   | ''
-            copy 1x                   | old 1x             | running 1x         | false | ''  | ''
             copy 1x 100001z           | running 1x 100001y | running 1x 100001y | false | a   | ''
             copy 1x 100003z           | running 1x 100001y | running 1x 100001y | false | a   | ''
             copy 1x 100001z           | sealed 1x 100002y  | sealed 1x 100002y  | false | a   | ''
@@ -57,7 +55,6 @@ class ProvenanceTest {
         }
         String kind = words.get(0);
         boolean starting = kind.equals("copy") || kind.equals("sealed");
-        return new Provenance.Folder(
-                name, !kind.equals("copy"), starting, last.term(), last, kind.equals("old") ? null : terms);
+        return new Provenance.Folder(name, !kind.equals("copy"), starting, last.term(), last, terms);
     }
 }
