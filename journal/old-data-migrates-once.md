@@ -39,3 +39,17 @@ A cell that 0.5.0 raised may still have level-3 records after its checkpoint. If
 ## How it was checked
 
 `LedgerMigrationTest` runs 1,500 random logs through a ledger that counts as 0.4.0 did, and migrates each from four checkpoints. Every decision stays, no lease comes back, every promise keeps its room and its time, and the events are the same up to the number that is reported.
+Each of eight rules was taken out in turn, and 1 to 10 of its 16 cases then failed. `OldDataTest` has real replicas, with checkpoints that differ and with a raise by 0.5.0.
+`testing/upgrade/migrate` made the case of NEW2200 on real processes of 0.4.0. The lapsed lease stayed ended, the admission into its room stayed, the events were the same, and the audit was clean.
+
+## Lines
+
+The cure deleted 651 lines of main sources and added 751, so it is 100 longer, where the aim was fewer.
+
+| | before | after |
+| --- | --- | --- |
+| The rules: `OtherReadings`, `LinesInDoubt` and `AdmissionInDoubt`; now `ledger.migration`, `OldLog` and `LogAhead` | 369 | 495 |
+| Refusing older nodes, in `OlderNodes` | 0 | 62 |
+
+The rest is the search in `LedgerMachine`, and what let 0.4.0 run alongside: its place in the comparison of ledgers and in the restart rule, the bands of version numbers, and the leader's rules for level 3.
+What was gained is that no replica stalls or stops, and that the rules never change again. The other rules of levels 0 to 3 are still in the ledger.
