@@ -52,11 +52,18 @@ Two things cannot be mended, since nothing recorded them: an outage before level
 ## Lines
 
 The guessing is gone: `EventDates` went from 107 lines to 67, which now serve only level 4, and `Ledger.followDate` from 14 to none.
-But the family did not shrink. The product's source grew by LINES lines in all: `StatedTime` 134, `Timekeeper` 90 and `Chronology` 64, and the rest in reports, which had no outages and no undated rows before.
+But the family did not shrink. The product's source grew by 518 lines in all: `StatedTime` 134, `Timekeeper` 90 and `Chronology` 64, and the rest in reports, which had no outages and no undated rows before.
 
 ## Checks
 
 `ReportedDatesAreTrue` holds every admission of every seed against its true time, unless it is undated. `ReportedTimeTest` plants two bugs that it catches: a leader that states no step, and one that is always sure of the date.
 `testing/bugs/scripts/usage_dates.py` runs real nodes under libfaketime, with the `usage` and `history` commands:
 
-TABLE
+| case | before | after |
+| --- | --- | --- |
+| `outage`: a lease of 600 s, and a week with no node | 604,808 s | 600 s |
+| `doubt`: an outage of 36 hours, after which the sites disagree and the leader is 2 hours ahead | The query stays on the wrong day. | Undated, and then on its own day. |
+| `undated`: two such outages | Both stay on the wrong day. | One is on its own day, and one undated. |
+| `founder`: 30 days behind, an election, and two steps | Today has 1 query of 4. | All 4. |
+
+The first try of `doubt` left most agents down, to stand for a cut. A cell that restarts waits for its agents, so nothing was admitted. The simulation has the cut itself.
