@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** The headers of a post by which Trino decides who sent it. With them, the router can ask Trino as that sender. */
 final class Analyst {
@@ -28,14 +29,10 @@ final class Analyst {
         headers.keySet()
                 .removeIf(name -> UNRELATED.matcher(name).matches()
                         && !NAMES_A_SENDER.matcher(name).matches());
-        hasTicket = isKerberos(headers.getOrDefault(AUTHORIZATION, ""));
+        hasTicket = headers.getOrDefault(AUTHORIZATION, "").matches("(?is)negotiate( .*)?");
         if (hasTicket) {
             headers.remove(AUTHORIZATION);
         }
-    }
-
-    static boolean isKerberos(String credentialsOrChallenge) {
-        return credentialsOrChallenge.matches("(?is)negotiate( .*)?");
     }
 
     Map<String, String> headers() {
@@ -47,7 +44,7 @@ final class Analyst {
         return hasTicket;
     }
 
-    /** Trino refuses a password over plain HTTP, and ignores other credentials there. A malformed one counts too. */
+    /** A cluster with no authentication refuses a password, and ignores other credentials. A malformed one counts too. */
     boolean hasPassword() {
         String[] words = headers.getOrDefault(AUTHORIZATION, "").split(" ", 2);
         if (words.length < 2 || !words[0].equalsIgnoreCase("Basic")) {
@@ -71,6 +68,6 @@ final class Analyst {
     String digest() {
         return Statement.digestOf(headers.entrySet().stream()
                 .map(header -> header.getKey() + ":" + header.getValue())
-                .reduce(String.valueOf(hasTicket), (all, one) -> all + "\n" + one));
+                .collect(Collectors.joining("\n")));
     }
 }

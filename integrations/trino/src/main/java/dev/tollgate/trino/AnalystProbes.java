@@ -8,8 +8,6 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Statements that the router sends with an analyst's credentials, and none of its own. They read no row. */
 final class AnalystProbes {
@@ -19,45 +17,48 @@ final class AnalystProbes {
     /** Trino analyzes a statement while it queues, so a denial need not wait for the analyst's resource group. */
     private static final Duration PATIENCE_IN_QUEUE = Duration.ofSeconds(2);
 
-    /** A firewall may keep the router from the gateway's backend, and each try would then delay a statement. */
-    private static final Duration BACKEND_REST = Duration.ofMinutes(1);
+    private static final String NEEDS_HTTPS = "The router sends no secret over plain HTTP to another host."
+            + " Ask the platform team to give that cluster an https url in router.yaml.";
 
-    private record Posted(Probes at, CoordinatorHttp.Reply reply) {
-        boolean taken() {
-            return reply.status() == 200;
+    private static final String NEEDS_FORWARDING =
+            "Ask the platform team to set http-server.process-forwarded=true there.";
+
+    /** A cluster's set-up keeps the router from trying the credentials. The message gives the remedy. */
+    static final class CannotTry extends RoutingRefusal {
+        private static final long serialVersionUID = 1;
+
+        CannotTry(String remedy) {
+            super(remedy);
         }
     }
 
-    /** The cluster may take from the gateway, over plain HTTP, what it refused over HTTPS. */
-    private static final class CannotTell extends RuntimeException {
-        private static final long serialVersionUID = 1;
-    }
-
-    private final CoordinatorHttp http;
-    private final Supplier<@Nullable String> backend;
+    private final Probes probes;
     private final boolean encrypted;
     private final boolean keepsSecrets;
-    private volatile long backendDueNanos = System.nanoTime();
 
-    AnalystProbes(URI url, CoordinatorHttp anonymous, Supplier<@Nullable String> backend) {
-        http = anonymous;
-        this.backend = backend;
+    AnalystProbes(URI url, CoordinatorHttp anonymous) {
+        probes = new Probes(anonymous);
         encrypted = "https".equalsIgnoreCase(url.getScheme());
         keepsSecrets = encrypted || String.valueOf(url.getHost()).matches("localhost|127(\\.\\d+){3}|\\[::1]");
     }
 
-    Future<Boolean> refuses(Analyst analyst) {
-        if (!keepsSecrets) {
-            return Future.succeededFuture(false);
+    /** Only the parser's error shows that Trino let the sender in, and let her act as the user. */
+    Future<Boolean> takes(Analyst analyst) {
+        if (!keepsSecrets && analyst.hasPassword()) {
+            return Future.failedFuture(new CannotTry(NEEDS_HTTPS));
         }
-        return post(SIGN_IN, analyst, Map.of())
-                .compose(posted -> posted.taken()
-                        ? posted.at
-                                .follow(posted.reply, state -> Probes.PATIENCE)
-                                .map(end -> end.error().startsWith("Access Denied"))
-                        : Future.succeededFuture(isRefusal(posted.reply, analyst)))
-                .recover(fault ->
-                        fault instanceof CannotTell ? Future.succeededFuture(false) : Future.failedFuture(fault));
+        return post(SIGN_IN, analyst, Map.of()).compose(reply -> {
+            if (!encrypted && (reply.status() == 406 || Probes.continuesInTheClear(reply))) {
+                throw new CannotTry(NEEDS_FORWARDING);
+            }
+            if (reply.status() == 401 && !keepsSecrets) {
+                throw new CannotTry(NEEDS_HTTPS);
+            }
+            return reply.status() / 100 == 4
+                    ? Future.succeededFuture(false)
+                    : probes.follow(reply, state -> Probes.PATIENCE)
+                            .map(end -> end.errorName().equals("SYNTAX_ERROR"));
+        });
     }
 
     /** Unlike EXPLAIN, this needs no values for parameters. */
@@ -74,50 +75,17 @@ final class AnalystProbes {
 
     private Future<Probes.Outcome> run(String sql, Analyst analyst, Map<String, String> session) {
         return post(sql, analyst, both(session, Map.of(Router.SESSION, SessionProperties.NO_PUSHDOWNS)))
-                .compose(posted -> posted.at.follow(
-                        posted.reply, state -> state.equals("QUEUED") ? PATIENCE_IN_QUEUE : Probes.PATIENCE));
+                .compose(reply ->
+                        probes.follow(reply, state -> state.equals("QUEUED") ? PATIENCE_IN_QUEUE : Probes.PATIENCE));
     }
 
-    private static boolean isRefusal(CoordinatorHttp.Reply reply, Analyst analyst) {
-        if (reply.status() >= 500) {
-            throw new RoutingRefusal("it answers HTTP " + reply.status());
-        }
-        return !(analyst.hasTicket() && reply.challenges().stream().anyMatch(Analyst::isKerberos));
-    }
-
-    /** Trino signs in by whether the analyst reached the gateway over HTTPS, which the router is not told. So it tries both. */
-    private Future<Posted> post(String sql, Analyst analyst, Map<String, String> session) {
+    /**
+     * Over plain HTTP, Trino may take any name, even if it would ask the same post for a password over HTTPS. The router is
+     * not told which way a post came, so it always asks as if by HTTPS.
+     */
+    private Future<CoordinatorHttp.Reply> post(String sql, Analyst analyst, Map<String, String> session) {
         Map<String, String> headers = both(session, keepsSecrets ? analyst.headers() : analyst.names());
-        return post(http, sql, headers).compose(first -> {
-            if (first.taken() || (encrypted && analyst.hasPassword())) {
-                return Future.succeededFuture(first);
-            }
-            return encrypted
-                    ? postInTheClear(sql, both(session, analyst.names()), first)
-                    : post(http, sql, both(headers, Map.of("X-Forwarded-Proto", "https")));
-        });
-    }
-
-    /** No header makes an HTTPS port act as a plain one, so this takes the gateway's own way to the cluster. */
-    private Future<Posted> postInTheClear(String sql, Map<String, String> headers, Posted refusal) {
-        String url = backend.get();
-        if (url == null || System.nanoTime() - backendDueNanos < 0) {
-            return Future.failedFuture(new CannotTell());
-        }
-        if (!url.startsWith("http:")) {
-            return Future.succeededFuture(refusal);
-        }
-        return post(http.at(URI.create(url)), sql, headers)
-                .map(second -> second.taken() ? second : refusal)
-                .recover(outOfReach -> {
-                    backendDueNanos = System.nanoTime() + BACKEND_REST.toNanos();
-                    return Future.failedFuture(new CannotTell());
-                });
-    }
-
-    private static Future<Posted> post(CoordinatorHttp to, String sql, Map<String, String> headers) {
-        Probes probes = new Probes(to);
-        return probes.post(sql, headers).map(reply -> new Posted(probes, reply));
+        return probes.post(sql, encrypted ? headers : both(headers, Map.of("X-Forwarded-Proto", "https")));
     }
 
     private static Map<String, String> both(Map<String, String> headers, Map<String, String> more) {

@@ -61,8 +61,8 @@ interface Coordinator {
 
     CompletableFuture<Node> node();
 
-    /** Whether it refuses the analyst's credentials, or the name that they come with. False if they cannot be tried. */
-    CompletableFuture<Boolean> refuses(Analyst analyst);
+    /** Whether it lets the analyst in, under the name that her credentials come with. Fails if they cannot be tried. */
+    CompletableFuture<Boolean> takes(Analyst analyst);
 
     /** Whether Tollgate's rules there deny that table or view, or any table behind it. */
     CompletableFuture<Boolean> deniesReading(String name);

@@ -19,7 +19,6 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Base64;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +29,7 @@ final class CoordinatorHttp {
     private static final int CONNECTIONS = 16;
     private static final int MAX_WAITING = 10_000;
 
-    /** {@code challenges} are the ways to sign in that it offers. */
-    record Reply(int status, List<String> challenges, Buffer body) {
+    record Reply(int status, Buffer body) {
         /** Throws unless the status is 200. */
         byte[] ok() {
             if (status != 200) {
@@ -53,16 +51,6 @@ final class CoordinatorHttp {
         }
         http = vertx.createHttpClient(
                 options, new PoolOptions().setHttp1MaxSize(CONNECTIONS).setMaxWaitQueueSize(MAX_WAITING));
-    }
-
-    private CoordinatorHttp(URI url, HttpClient http) {
-        this.url = url;
-        this.http = http;
-    }
-
-    /** For another address, and with no credentials. */
-    CoordinatorHttp at(URI other) {
-        return new CoordinatorHttp(other, http);
     }
 
     /** With none of the router's credentials. */
@@ -97,9 +85,7 @@ final class CoordinatorHttp {
                                 ? new Coordinator.NotRunning(String.valueOf(fault.getMessage()))
                                 : fault))
                 .compose(request -> request.send(body)
-                        .compose(reply -> reply.body()
-                                .map(bytes -> new Reply(
-                                        reply.statusCode(), reply.headers().getAll("WWW-Authenticate"), bytes)))
+                        .compose(reply -> reply.body().map(bytes -> new Reply(reply.statusCode(), bytes)))
                         .timeout(TIMEOUT_MS, TimeUnit.MILLISECONDS)
                         .onFailure(fault -> request.reset()));
     }

@@ -2,7 +2,7 @@ package dev.tollgate.trino;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tollgate.formats.Json;
-import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -14,13 +14,10 @@ import org.slf4j.LoggerFactory;
 final class GatewayGroups implements Predicate<String> {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayGroups.class);
 
-    private record Backend(
-            @JsonProperty("routingGroup") String routingGroup,
-            @JsonProperty("proxyTo") @Nullable String proxyTo,
-            boolean active) {}
+    private record Backend(@JsonProperty("routingGroup") String routingGroup, boolean active) {}
 
     private final CoordinatorHttp gateway;
-    private volatile @Nullable Map<String, String> active;
+    private volatile @Nullable Set<String> active;
     private volatile boolean asking;
     private volatile boolean failing;
 
@@ -30,15 +27,8 @@ final class GatewayGroups implements Predicate<String> {
 
     @Override
     public boolean test(String site) {
-        Map<String, String> groups = active;
-        return groups == null || groups.containsKey(Router.groupOf(site));
-    }
-
-    /** The URL to which the gateway sends that site's statements, or null if it has not said. */
-    @Nullable
-    String backendOf(String site) {
-        Map<String, String> groups = active;
-        return groups == null ? null : groups.get(Router.groupOf(site));
+        Set<String> groups = active;
+        return groups == null || groups.contains(Router.groupOf(site));
     }
 
     void refresh() {
@@ -49,10 +39,8 @@ final class GatewayGroups implements Predicate<String> {
         gateway.get("/api/public/backends")
                 .map(reply -> Stream.of(Json.parseReply(reply.ok(), Backend[].class))
                         .filter(Backend::active)
-                        .collect(Collectors.toMap(
-                                Backend::routingGroup,
-                                backend -> String.valueOf(backend.proxyTo()),
-                                (first, other) -> first)))
+                        .map(Backend::routingGroup)
+                        .collect(Collectors.toSet()))
                 .onComplete(groups -> {
                     if (groups.failed() && !failing) {
                         LOG.warn(

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,13 +65,11 @@ final class HttpCoordinator implements Coordinator {
     /** Trino 469 and older read one {@code state} and ignore the rest, so the filter is not trusted until it is proven. */
     private volatile boolean filtersByAllStates;
 
-    /** {@code backend} gives the URL by which the gateway reaches it, if that is known. */
-    HttpCoordinator(Vertx vertx, RouterConfig.Cluster cluster, Path folder, Supplier<@Nullable String> backend)
-            throws IOException {
+    HttpCoordinator(Vertx vertx, RouterConfig.Cluster cluster, Path folder) throws IOException {
         site = cluster.site();
         http = CoordinatorHttp.to(vertx, cluster, folder);
         probes = new Probes(CoordinatorHttp.to(vertx, cluster, folder));
-        analysts = new AnalystProbes(cluster.url(), CoordinatorHttp.anonymous(vertx, cluster, folder), backend);
+        analysts = new AnalystProbes(cluster.url(), CoordinatorHttp.anonymous(vertx, cluster, folder));
     }
 
     @Override
@@ -126,8 +123,8 @@ final class HttpCoordinator implements Coordinator {
     }
 
     @Override
-    public CompletableFuture<Boolean> refuses(Analyst analyst) {
-        return standard(analysts.refuses(analyst));
+    public CompletableFuture<Boolean> takes(Analyst analyst) {
+        return standard(analysts.takes(analyst));
     }
 
     @Override

@@ -31,8 +31,8 @@ final class Probes {
     /** It is no SQL, so it fails whether or not the router may act for the user. Trino lists it as the user's. */
     private static final String SIGHT_TEST = "-- Tollgate's router checks that it can see this user's queries.";
 
-    /** {@code error} is Trino's message, or empty if the statement finished. */
-    record Outcome(String queryId, String error, List<JsonNode> rows) {
+    /** {@code error} is Trino's message. It and its name are empty if the statement finished. */
+    record Outcome(String queryId, String error, String errorName, List<JsonNode> rows) {
         boolean deniedByRules() {
             return error.contains(Handshake.DENIAL);
         }
@@ -129,6 +129,12 @@ final class Probes {
         return Future.succeededFuture().compose(start -> http.send(HttpMethod.POST, "/v1/statement", sql, headers));
     }
 
+    /** Trino names the next page by the scheme that it believes the post came by. */
+    static boolean continuesInTheClear(CoordinatorHttp.Reply reply) {
+        return reply.status() == 200
+                && json(reply.ok()).path("nextUri").asText().startsWith("http:");
+    }
+
     /** {@code patience} goes by the query's state. */
     Future<Outcome> follow(CoordinatorHttp.Reply reply, Function<String, Duration> patience) {
         return follow(reply, System.nanoTime(), patience, new ArrayList<>());
@@ -140,7 +146,10 @@ final class Probes {
         page.path("data").forEach(rows::add);
         if (!page.hasNonNull("nextUri")) {
             return Future.succeededFuture(new Outcome(
-                    page.required("id").asText(), page.at("/error/message").asText(), rows));
+                    page.required("id").asText(),
+                    page.at("/error/message").asText(),
+                    page.at("/error/errorName").asText(),
+                    rows));
         }
         // Only the path is used, so that the router's password goes to no other host.
         String next = URI.create(page.get("nextUri").asText()).getRawPath().replaceFirst("^/+", "/");

@@ -65,8 +65,11 @@ final class Router {
 
     private static final String TICKET_PREFIX = "tollgate-crowded-";
 
-    /** And so does one whose credentials Trino has just refused, so that its client gets Trino's own answer. */
-    private static final String NOT_SIGNED_IN = "tollgate_could_not_check_your_credentials_so_run_this_statement_again";
+    /**
+     * And so does one whose credentials Trino has just refused, so that its client gets Trino's own answer. If Trino lets it
+     * in some other way, as by the gateway's certificate or by name over plain HTTP, the analyst reads this remedy.
+     */
+    private static final String NOT_SIGNED_IN = "tollgate_needs_you_to_sign_in_with_a_password_or_token_over_https";
 
     /** A query may have only so many labels. */
     private static final int MAX_MARKED_SITES = 60;
@@ -173,13 +176,10 @@ final class Router {
     void event(JsonNode event) {
         String id = event.path("context").path("traceToken").asText();
         String queryId = event.path("metadata").path("queryId").asText();
-        String failure = event.at("/failureInfo/failureMessage").asText();
         if (event.has("endTime")) {
-            denials.ended(id, failure);
+            denials.ended(id, event.at("/failureInfo/failureMessage").asText());
         }
-        if (id.equals(NOT_SIGNED_IN) && failure.contains(NOT_SIGNED_IN)) {
-            signIns.misjudged(event.at("/context/user").asText());
-        } else if (id.startsWith(TICKET_PREFIX)) {
+        if (id.startsWith(TICKET_PREFIX)) {
             signIns.turns.vouchFor(id);
             gate.vouchFor(id);
         } else if (event.has("endTime")
@@ -251,23 +251,28 @@ final class Router {
                 deadlines.newBudget(),
                 isTaggedPreemptible(headers.get("X-Trino-Client-Tags")),
                 hungUp);
-        return fitness()
-                .enforcingAmong(allowed)
-                .thenCompose(able -> withCredentials ? signIn(post, able) : inheritOrEnter(post, able));
+        return fitness().enforcingAmong(allowed).thenCompose(able -> signIn(post, able, withCredentials));
     }
 
-    private CompletableFuture<Route> signIn(Post post, List<String> able) {
-        return signIns.allRefuse(post.sender, post.ticket(), post.transaction, post.analyst, able)
-                .thenCompose(refused -> refused
-                        ? stillEnforces(able.get(0)).thenApply(yes -> sendToBeRefused(post, able.get(0)))
-                        : inheritOrEnter(post, able))
+    private CompletableFuture<Route> signIn(Post post, List<String> able, boolean withCredentials) {
+        return signIns.takersAmong(able, post.analyst, post.sender, post.ticket(), post.transaction)
+                .thenCompose(takers -> takers.isEmpty()
+                        ? stillEnforces(able.get(0)).thenApply(yes -> turnAway(post, able.get(0), withCredentials))
+                        : inheritOrEnter(post, takers))
                 .exceptionallyCompose(fault -> sendToFailIfCrowded(post, able.get(0), fault));
     }
 
-    private static Route sendToBeRefused(Post post, String site) {
+    private static Route turnAway(Post post, String site, boolean withCredentials) {
+        if (post.analyst.hasTicket()) {
+            return Route.refused("A Kerberos ticket works only once, so the router cannot try it."
+                    + " Sign in with a password or a token.");
+        }
+        if (!withCredentials) {
+            return Route.refused("The gateway keeps your credentials from the router. Ask the platform team to"
+                    + " copy urlPath and excludeHeaders from examples/trino/gateway.yaml.");
+        }
         Map<String, String> headers = new HashMap<>(post.headers);
-        // A name of three parts is a malformed header, which neither starts a transaction nor aborts one. But it gives
-        // no event.
+        // A name of three parts is a malformed header, which neither starts a transaction nor aborts one.
         headers.put(SESSION, NOT_SIGNED_IN + (post.ofTransaction() ? ".in.transaction=true" : "=true"));
         headers.put(TRACE_TOKEN, NOT_SIGNED_IN);
         return Route.to(site, headers);

@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -88,11 +89,10 @@ public final class RouterServer implements AutoCloseable {
             throws IOException {
         Duration startTimeout = config.startTimeout();
         String authority = read(folder, config.security().authority()).toString();
-        GatewayGroups groups = watchGateway(config.gateway(), folder);
+        Predicate<String> switchedOn = watchGateway(config.gateway(), folder);
         StartGate gate = new StartGate(watches.keySet(), BootClock::nanos);
         for (RouterConfig.Cluster cluster : config.clusters()) {
-            Coordinator coordinator = new HttpCoordinator(
-                    vertx, cluster, folder, () -> groups == null ? null : groups.backendOf(cluster.site()));
+            Coordinator coordinator = new HttpCoordinator(vertx, cluster, folder);
             watches.put(
                     cluster.site(),
                     new SiteWatch(cluster, authority, coordinator, leases, gate, startTimeout, BootClock::nanos));
@@ -100,17 +100,8 @@ public final class RouterServer implements AutoCloseable {
         Sizes sizes = new Sizes(config.sizesFile() == null ? null : folder.resolve(config.sizesFile()));
         LeaseIds ids = new LeaseIds(config.clusters().get(0).url() + " " + authority);
         StrayLeases strays = new StrayLeases(leases, ids, watches, BootClock::nanos);
-        Router router = new Router(
-                config,
-                catalog,
-                leases,
-                ids,
-                sizes,
-                gate,
-                watches,
-                groups == null ? site -> true : groups,
-                patience,
-                BootClock::nanos);
+        Router router =
+                new Router(config, catalog, leases, ids, sizes, gate, watches, switchedOn, patience, BootClock::nanos);
         try {
             vertx.createHttpServer(options(config.security(), folder))
                     .requestHandler(request -> handle(router, request))
@@ -129,11 +120,10 @@ public final class RouterServer implements AutoCloseable {
         LOG.info("Routing at https://{}/route", config.listen());
     }
 
-    private @Nullable GatewayGroups watchGateway(RouterConfig.@Nullable Gateway gateway, Path folder)
-            throws IOException {
+    private Predicate<String> watchGateway(RouterConfig.@Nullable Gateway gateway, Path folder) throws IOException {
         if (gateway == null) {
             LOG.warn("No gateway is configured, so statements will also go to a cluster that is switched off there");
-            return null;
+            return site -> true;
         }
         Path authority = gateway.authority() == null ? null : folder.resolve(gateway.authority());
         GatewayGroups groups = new GatewayGroups(new CoordinatorHttp(vertx, gateway.url(), authority));

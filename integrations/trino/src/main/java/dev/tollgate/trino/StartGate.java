@@ -16,9 +16,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Bounds what statements hold before they start. Where {@link SignIns} cannot check credentials, a
- * statement may be anybody's until then. First goes one that Trino has vouched for or whose transaction it began, then those of senders whose statements do
- * start, and then of those that have posted least.
+ * Bounds what statements hold before they start, since a client may post one and never follow it. First goes one that
+ * Trino has vouched for or whose transaction it began, then those of senders whose statements do start, and then of those
+ * that have posted least.
  */
 final class StartGate {
     /** Of each site, apart from the largest such statement there, since one of any size must be able to start. */

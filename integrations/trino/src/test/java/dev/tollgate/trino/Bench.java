@@ -62,6 +62,9 @@ final class Bench {
         /** Users whose row filters read such a table. */
         final Set<String> filteredUsers = new HashSet<>();
 
+        /** Its tables cannot be analyzed without an analyst's extra credential. */
+        boolean needsExtraCredential;
+
         /** It takes any other credentials, and none. */
         final Set<String> badCredentials = new HashSet<>(Set.of(WRONG_PASSWORD.get("Authorization")));
 
@@ -86,6 +89,11 @@ final class Bench {
         FakeCoordinator(String site) {
             node = new Node("test", "id of " + site, "address of " + site);
             enforce(site, CATALOG);
+        }
+
+        /** It now refuses a post that has no credentials. */
+        void requireSignIn() {
+            badCredentials.add(null);
         }
 
         void enforce(String site, Catalog catalog) {
@@ -156,14 +164,17 @@ final class Bench {
         @Override
         public CompletableFuture<Boolean> deniesRunning(Statement statement, Analyst analyst) {
             probesAsAnalysts++;
+            if (needsExtraCredential && !analyst.headers().containsKey("X-Trino-Extra-Credential")) {
+                return answer.thenApply(go -> false);
+            }
             return answer.thenApply(go -> deniedViews.contains(statement.sql())
                     || filteredUsers.contains(analyst.headers().get(Router.USER)));
         }
 
         @Override
-        public CompletableFuture<Boolean> refuses(Analyst analyst) {
+        public CompletableFuture<Boolean> takes(Analyst analyst) {
             return answer.thenCompose(go -> directory.get())
-                    .thenApply(go -> badCredentials.contains(analyst.headers().get("Authorization")));
+                    .thenApply(go -> !badCredentials.contains(analyst.headers().get("Authorization")));
         }
 
         @Override

@@ -1,6 +1,7 @@
 package dev.tollgate.trino;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.trino.Coordinator.Listed;
 import io.vertx.core.Handler;
@@ -20,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpCoordinatorTest {
     /** Which of the {@code state} parameters a coordinator reads. */
@@ -28,6 +30,8 @@ class HttpCoordinatorTest {
         FIRST,
         LAST
     }
+
+    private static final String SIGNED_IN = "{\"id\": \"q\", \"error\": {\"errorName\": \"SYNTAX_ERROR\"}}";
 
     private final Vertx vertx = Vertx.vertx();
     private final List<String> posted = new CopyOnWriteArrayList<>();
@@ -77,72 +81,78 @@ class HttpCoordinatorTest {
         assertThat(posted).containsExactly("t" + probe);
     }
 
+    /** The cluster takes any name over plain HTTP. "YW5uOg==" is "ann:", with no password. */
     @ParameterizedTest
     @CsvSource(textBlock = """
-            Basic right,      Basic,     false
-            Basic wrong,      Basic,     true
-            Basic of-another, Basic,     true
-            Negotiate ticket, Basic,     true
-            Negotiate ticket, Negotiate, false
-            Basic wrong,      Negotiate, true
+            Basic right,      true
+            Basic wrong,      false
+            Basic of-another, false
+            Basic unjudged,   false
+            Basic YW5uOg==,   false
+            Bearer wrong,     false
+            Negotiate ticket, false
             """)
-    void credentialsAreRefusedIfTrinoWouldRefuseThem(String credentials, String challenge, boolean refused)
-            throws IOException {
+    void credentialsAreTakenOnlyIfTrinoTakesThemOverHttps(String credentials, boolean taken) throws IOException {
         Coordinator coordinator = handling(request -> {
             String given = String.valueOf(request.getHeader("Authorization"));
             posted.add(given);
-            if (!"https".equals(request.getHeader("X-Forwarded-Proto"))) {
-                request.response().setStatusCode(403).end();
-            } else if (given.matches("Basic (right|of-another)")) {
-                request.response()
-                        .end(failure(
-                                given.endsWith("right") ? "mismatched input" : "Access Denied: cannot impersonate"));
+            if (given.equals("Basic right") || !"https".equals(request.getHeader("X-Forwarded-Proto"))) {
+                request.response().end(SIGNED_IN);
+            } else if (given.equals("Basic of-another")) {
+                request.response().end(failure("Access Denied: cannot impersonate"));
+            } else if (given.equals("Basic unjudged")) {
+                request.response().end(failure("The access control cannot reach its server"));
             } else {
                 request.response()
                         .setStatusCode(401)
-                        .putHeader("WWW-Authenticate", challenge)
+                        .putHeader("WWW-Authenticate", "Negotiate")
                         .end();
             }
         });
 
-        assertThat(coordinator.refuses(ann(credentials)).join()).isEqualTo(refused);
-        assertThat(posted).doesNotContain("Negotiate ticket");
+        assertThat(coordinator.takes(ann(credentials)).join()).isEqualTo(taken);
+        assertThat(posted).hasSize(1).doesNotContain("Negotiate ticket");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 406})
+    void aPlainPortThatIgnoresOrRejectsTheForwardedSchemeCannotTryAnything(int status) throws IOException {
+        Coordinator coordinator = handling(request -> request.response()
+                .setStatusCode(status)
+                .end(request.path().equals("/next") ? SIGNED_IN : "{\"nextUri\": \"http://127.0.0.1/next\"}"));
+
+        assertThatThrownBy(coordinator.takes(ann("Bearer b"))::join).hasMessageContaining("process-forwarded=true");
     }
 
     @Test
-    void aPasswordIsNotSentToAnotherHostInTheClear() throws IOException {
-        URI local = listening(request -> {
-            posted.add(request.getHeader(Router.USER) + " " + request.getHeader("Authorization"));
-            request.response().end("{\"id\": \"q\"}");
-        });
-        AnalystProbes asIfRemote =
-                new AnalystProbes(URI.create("http://fra"), new CoordinatorHttp(vertx, local, null), () -> null);
+    void aClusterWithNoAuthenticationNeedsNoHttpsAndIsSentNoSecret() throws IOException {
+        AnalystProbes remote = onAnotherHostInTheClear(200);
 
-        assertThat(asIfRemote.refuses(ann("Basic wrong")).await()).isFalse();
-        assertThat(asIfRemote
-                        .deniesRunning(Statement.of(Bench.request("Query", ""), List.of(), null), ann("Basic wrong"))
+        assertThat(remote.takes(ann("Bearer secret")).await()).isTrue();
+        assertThat(remote.deniesRunning(Statement.of(Bench.request("Query", ""), List.of(), null), ann("Basic wrong"))
                         .await())
                 .isFalse();
-        assertThat(posted).containsExactly("ann null");
+        assertThat(posted).containsExactly("ann null", "ann null");
     }
 
-    /** The first credentials are "ann:", with no password. A status of 0 stands for a backend that is not known. */
+    /** "YW5uOng=" is "ann:x". */
     @ParameterizedTest
-    @CsvSource({"Basic YW5uOg==, 200, false", "Bearer b, 403, true", "Bearer b, 0, false", "Basic YW5uOng=, 200, true"})
-    void aPostThatOnlyTheGatewaysPlainPortTakesIsNotRefused(String credentials, int status, boolean refused)
+    @CsvSource({"Basic YW5uOng=, 200", "Bearer secret, 401"})
+    void credentialsThatWouldGoToAnotherHostInTheClearAreRefusedWithTheRemedy(String credentials, int status)
             throws IOException {
-        URI secure = listening(request -> request.response().setStatusCode(401).end());
-        URI plain = listening(request -> {
-            posted.add(String.valueOf(request.getHeader("Authorization")));
-            request.response().setStatusCode(status).end(failure("mismatched input"));
-        });
-        AnalystProbes asIfSecure = new AnalystProbes(
-                URI.create("https://fra"),
-                new CoordinatorHttp(vertx, secure, null),
-                () -> status == 0 ? null : plain.toString());
+        AnalystProbes remote = onAnotherHostInTheClear(status);
 
-        assertThat(asIfSecure.refuses(ann(credentials)).await()).isEqualTo(refused);
-        assertThat(posted).doesNotContain(credentials);
+        assertThatThrownBy(() -> remote.takes(ann(credentials)).await())
+                .hasMessageContaining("an https url in router.yaml");
+        assertThat(posted).isSubsetOf("ann null");
+    }
+
+    private AnalystProbes onAnotherHostInTheClear(int status) throws IOException {
+        URI local = listening(request -> {
+            posted.add(request.getHeader(Router.USER) + " " + request.getHeader("Authorization"));
+            request.response().setStatusCode(status).end(SIGNED_IN);
+        });
+        return new AnalystProbes(URI.create("http://fra"), new CoordinatorHttp(vertx, local, null));
     }
 
     private static Analyst ann(String credentials) {
@@ -168,7 +178,7 @@ class HttpCoordinatorTest {
 
     private Coordinator handling(Handler<HttpServerRequest> handler) throws IOException {
         return new HttpCoordinator(
-                vertx, new RouterConfig.Cluster("fra", listening(handler), "t", null, null), Path.of(""), () -> null);
+                vertx, new RouterConfig.Cluster("fra", listening(handler), "t", null, null), Path.of(""));
     }
 
     private URI listening(Handler<HttpServerRequest> handler) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Input;
+import dev.tollgate.testing.KnownBug;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -190,6 +191,18 @@ class RoutingByAllowedSitesTest {
 
         assertThat(bench.route(request("Query", "", "hive.sales.orders")).routingGroup())
                 .endsWith("iad");
+    }
+
+    @Test
+    @KnownBug("NEW3261")
+    void aRowFilterOnATableThatNeedsAnExtraCredentialIsSeenToo() {
+        bench.fra.filteredUsers.add("ann");
+        bench.fra.needsExtraCredential = true;
+
+        Router.Route route = bench.post(
+                        request("Query", "", "hive.sales.orders"), Map.of("X-Trino-Extra-Credential", "key=secret"))
+                .join();
+        assertThat(route.routingGroup()).endsWith("iad");
     }
 
     @ParameterizedTest

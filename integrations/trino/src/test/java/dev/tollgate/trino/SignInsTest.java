@@ -3,6 +3,7 @@ package dev.tollgate.trino;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Queue;
@@ -15,7 +16,7 @@ class SignInsTest {
     private final Bench bench = new Bench();
 
     @ParameterizedTest
-    @CsvSource({"Query, again=true", "StartTransaction, again.in.transaction=true"})
+    @CsvSource({"Query, over_https=true", "StartTransaction, over_https.in.transaction=true"})
     void aBadPasswordIsNeverAdmittedAndItsPostCannotRun(String type, String property) {
         bench.admit();
         Router.Route route = post(type);
@@ -26,9 +27,21 @@ class SignInsTest {
     }
 
     @Test
-    void credentialsThatOnlyALaterClusterTakesAreAdmitted() {
+    void aPostIsAdmittedOnlyAtClustersThatTookItsCredentials() {
         bench.iad.badCredentials.clear();
-        post("Query");
+        assertThat(post("Query").routingGroup()).endsWith("iad");
+        assertThat(bench.leases.asked.get(0).computeSites()).containsExactly("iad");
+    }
+
+    @Test
+    void aClusterThatCannotBeAskedGetsNothingAndTheOthersGoOn() {
+        bench.fra.directory = () -> CompletableFuture.failedFuture(new AnalystProbes.CannotTry("Use https."));
+        assertThat(bench.route(Bench.request("Query", "", "hive.sales.orders")).routingGroup())
+                .endsWith("iad");
+        assertThat(bench.route(Bench.request("Query", "", "hive.sales.pay")).errors())
+                .singleElement()
+                .asString()
+                .endsWith("The cluster at fra did not check your credentials. Use https.");
         assertThat(bench.leases.asked).hasSize(1);
     }
 
@@ -39,16 +52,28 @@ class SignInsTest {
         assertThat(bench.leases.asked).isEmpty();
     }
 
-    @Test
-    void aGatewayThatKeepsCredentialsBackStillHasItsStatementsAdmitted() {
-        bench.gatewayPassesCredentials = false;
-        bench.fra.badCredentials.add(null);
-        bench.iad.badCredentials.add(null);
-        assertThat(LeaseIds.isOwn(bench.admit())).isTrue();
+    @ParameterizedTest
+    @CsvSource({"true, Negotiate ticket, Sign in with a password or a token", "false, , copy urlPath and excludeHeaders"
+    })
+    void credentialsThatCannotBeTriedAreRefusedUnlessAClusterNeedsNone(boolean passed, String given, String remedy) {
+        bench.gatewayPassesCredentials = passed;
+        Map<String, String> headers = given == null ? Map.of() : Map.of("Authorization", given);
+        bench.fra.requireSignIn();
+        bench.iad.requireSignIn();
+        assertThat(bench.post(Bench.request("Query", ""), headers).join().errors())
+                .singleElement()
+                .asString()
+                .contains(remedy);
+        assertThat(bench.leases.asked).isEmpty();
+
+        bench.iad.badCredentials.clear();
+        assertThat(bench.post(Bench.request("Query", ""), headers).join().routingGroup())
+                .endsWith("iad");
+        assertThat(bench.leases.asked).hasSize(1);
     }
 
     @Test
-    void aUserWhomTrinoLetsInOnlyThroughTheGatewayIsAdmittedFromThenOn() {
+    void aUserWhomTrinoOnceLetInThroughTheGatewayIsStillNotAdmittedOnHerWord() {
         Map<String, String> sent = post("Query").externalHeaders();
         ObjectNode event = Bench.MAPPER.createObjectNode().put("endTime", "now");
         event.putObject("context")
@@ -58,11 +83,21 @@ class SignInsTest {
         bench.router.event(event);
 
         post("Query");
-        assertThat(bench.leases.asked).hasSize(1);
+        assertThat(bench.leases.asked).isEmpty();
     }
 
     @Test
     void aFloodThatOutrunsTrinosChecksDoesNotHoldUpAnotherAddress() {
+        assertAFloodHoldsUpNobodyFrom("here");
+    }
+
+    @Test
+    @KnownBug("NEW3260")
+    void aFloodThatOutrunsTrinosChecksDoesNotHoldUpItsOwnAddress() {
+        assertAFloodHoldsUpNobodyFrom("elsewhere");
+    }
+
+    private void assertAFloodHoldsUpNobodyFrom(String address) {
         Queue<CompletableFuture<Boolean>> checks = new ArrayDeque<>();
         bench.fra.directory = () -> {
             CompletableFuture<Boolean> check = new CompletableFuture<>();
@@ -74,7 +109,8 @@ class SignInsTest {
             bad.withObject("/trinoRequestUser").put("user", "user" + each);
             var unused = bench.post(bad, Bench.WRONG_PASSWORD);
         }
-        CompletableFuture<Router.Route> real = bench.post(Bench.request("Query", ""), Map.of());
+        CompletableFuture<Router.Route> real =
+                bench.post(Bench.request("Query", "").put("remoteAddr", address), Map.of());
         for (int each = 0; each < 30; each++) {
             checks.remove().complete(true);
         }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Query;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +36,7 @@ class SiteWatchTest {
     }
 
     private final Bench bench = new Bench();
+    private Map<String, String> realHeaders = Map.of();
     private Map<String, String> floodsHeaders = Map.of();
 
     @Test
@@ -407,10 +407,13 @@ class SiteWatchTest {
     }
 
     @Test
-    @KnownBug("NEW2381")
     void aFloodFromTheSameAddressUnderEverNewNamesDoesNotCrowdOutANewUser() {
+        bench.fra.requireSignIn();
+        bench.iad.requireSignIn();
         floodsHeaders = Map.of("Authorization", "Negotiate wrong");
+        realHeaders = Map.of("Authorization", "Basic right");
         assertRealPostsGetThrough("here", "new");
+        assertThat(bench.leases.asked).hasSize(5);
     }
 
     @ParameterizedTest
@@ -505,7 +508,7 @@ class SiteWatchTest {
             flood(floodsAddress, floodsUser, second);
             if (second % 10 == 9 && second < 50) {
                 real.add(bench.post(
-                        Bench.request("Query", "", "hive.sales.orders").put("remoteAddr", "here"), Map.of()));
+                        Bench.request("Query", "", "hive.sales.orders").put("remoteAddr", "here"), realHeaders));
                 var unused =
                         real.get(real.size() - 1).thenAccept(route -> bench.fra.run(tokenOf(route), tokenOf(route)));
             }

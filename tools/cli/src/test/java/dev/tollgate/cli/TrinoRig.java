@@ -248,10 +248,10 @@ final class TrinoRig implements AutoCloseable {
         return server;
     }
 
-    /** Gives a coordinator a second port, with HTTPS and the router's password. Returns the properties for it. */
+    /** Gives a coordinator a second port with HTTPS, which checks a password if one is sent. Returns the properties for it. */
     private String passwords(Path home) throws IOException {
         Files.writeString(folder.resolve("password"), "secret\n");
-        Files.writeString(home.resolve("etc/passwords"), "tollgate:" + HASH_OF_SECRET);
+        Files.writeString(home.resolve("etc/passwords"), "tollgate:" + HASH_OF_SECRET + "\nann:" + HASH_OF_SECRET);
         Files.writeString(
                 home.resolve("etc/password-authenticator.properties"),
                 "password-authenticator.name=file\nfile.password-file=etc/passwords\n");
@@ -263,7 +263,7 @@ final class TrinoRig implements AutoCloseable {
                 http-server.https.enabled=true
                 http-server.https.port=%s
                 http-server.https.keystore.path=etc/server.pem
-                http-server.authentication.type=PASSWORD
+                http-server.authentication.type=PASSWORD,INSECURE
                 http-server.authentication.allow-insecure-over-http=true
                 internal-communication.shared-secret=unused
                 """.formatted(ports.get("8443"));
