@@ -33,4 +33,4 @@ After the fourth, 24 threads posted wrong passwords over HTTPS, under the user's
 
 **Cost.** An analyst whose statement is turned away reads of an unknown session property, in place of HTTP 400. The flood's posts reach Trino, as they would with no router.
 
-**What is left** is [NEW2381](bug-NEW2381-credentials-that-cannot-be-tried.md).
+**What is left** is [NEW3260](bug-NEW3260-flood-outruns-trinos-checks.md).

@@ -16,7 +16,7 @@ A statement on a system table or an older version is analyzed whole, by `DESCRIB
 **Test.** `RoutingByAllowedSitesTest.aStatementWhoseRowFilterReadsARestrictedTableGoesToAnAllowedClusterAtOnce` and `aDenialThatOnlyTheWholeStatementShowsIsAvoided`. On real servers, the rows of `filtered` and `masked` in
 `TrinoResidencyTrial.ordinaryStatementsAreRoutedToAClusterThatRunsThem`. The bug's script passed too, and so did its case with HTTPS and passwords.
 
-**Cost.** The probes show under the analyst's name and use her resource group. If that is full, they delay her statement by 2 to 3 s. What is left is [NEW2381](bug-NEW2381-credentials-that-cannot-be-tried.md).
+**Cost.** The probes show under the analyst's name and use her resource group. If that is full, they delay her statement by 2 to 3 s. What is left is [NEW3261](bug-NEW3261-filter-behind-an-extra-credential.md).
 
 **What else was weighed.** Using only sites that every table allows would end placement. The plugin could have the probe analyzed as another user, by a row filter with that identity, but that is impersonation behind the operator's back, and knows no token's groups.
 Analyzing every statement whole would be exact, but would keep each long text several times in Trino's history.

@@ -57,8 +57,7 @@ final class Router {
      * A post that names no user goes on with no lease, so that Trino can challenge it to sign in. If it has credentials that
      * the gateway cannot read, it fails on this property before it runs.
      */
-    private static final Map<String, String> NEEDS_A_USER =
-            Map.of(SESSION, "tollgate_needs_you_to_send_a_user_name=true");
+    private static final String NEEDS_A_USER = "tollgate_needs_you_to_send_a_user_name";
 
     /** So does one that the gate turned away. Its failure shows that Trino took its credentials, which a flood lacks. */
     private static final String POST_AGAIN = "tollgate_is_crowded_so_run_this_statement_again=true";
@@ -222,12 +221,13 @@ final class Router {
                     "The router needs " + TRACE_TOKEN + " for itself. Use client tags or client info.");
         }
         Statement statement = Statement.of(request, config.userMapping(), headers.get(PREPARED));
+        String transaction = requireNonNullElse(headers.get(TRANSACTION), "").strip();
         if (statement.user().isEmpty()) {
-            return fitness().enforcingAmong(sites).thenApply(able -> Route.to(able.get(0), NEEDS_A_USER));
+            Map<String, String> failing = failingOn(NEEDS_A_USER, statement.isOfTransaction(transaction));
+            return fitness().enforcingAmong(sites).thenApply(able -> Route.to(able.get(0), failing));
         }
         Residency rules = residency();
         StatementNames names = StatementNames.of(statement, rules.catalog());
-        String transaction = requireNonNullElse(headers.get(TRANSACTION), "").strip();
         List<String> allowed =
                 names.allowedAmong(statement.isOfTransaction(transaction) ? forTransactions(sites) : sites, rules);
         StartGate.Sender sender =
@@ -272,10 +272,19 @@ final class Router {
                     + " copy urlPath and excludeHeaders from examples/trino/gateway.yaml.");
         }
         Map<String, String> headers = new HashMap<>(post.headers);
-        // A name of three parts is a malformed header, which neither starts a transaction nor aborts one.
-        headers.put(SESSION, NOT_SIGNED_IN + (post.ofTransaction() ? ".in.transaction=true" : "=true"));
+        headers.putAll(failingOn(NOT_SIGNED_IN, post.ofTransaction()));
         headers.put(TRACE_TOKEN, NOT_SIGNED_IN);
         return Route.to(site, headers);
+    }
+
+    /**
+     * Trino checks no session property when a transaction starts, and a failure within one aborts it. An unknown resource
+     * has the post itself refused, once Trino has checked its credentials.
+     */
+    private static Map<String, String> failingOn(String name, boolean ofTransaction) {
+        return ofTransaction
+                ? Map.of(SESSION, name + "=true", "X-Trino-Resource-Estimate", name + "=1")
+                : Map.of(SESSION, name + "=true");
     }
 
     private static boolean isTaggedPreemptible(@Nullable String tags) {

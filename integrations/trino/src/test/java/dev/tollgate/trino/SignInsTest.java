@@ -16,14 +16,14 @@ class SignInsTest {
     private final Bench bench = new Bench();
 
     @ParameterizedTest
-    @CsvSource({"Query, over_https=true", "StartTransaction, over_https.in.transaction=true"})
-    void aBadPasswordIsNeverAdmittedAndItsPostCannotRun(String type, String property) {
+    @CsvSource({"Query, X-Trino-Session", "StartTransaction, X-Trino-Resource-Estimate"})
+    void aBadPasswordIsNeverAdmittedAndItsPostCannotRun(String type, String header) {
         bench.admit();
         Router.Route route = post(type);
 
         assertThat(bench.leases.asked).hasSize(1);
         assertThat(route.errors()).isEmpty();
-        assertThat(route.externalHeaders().get(Router.SESSION)).endsWith(property);
+        assertThat(route.externalHeaders().get(header)).startsWith("tollgate_needs_you_to_sign_in");
     }
 
     @Test

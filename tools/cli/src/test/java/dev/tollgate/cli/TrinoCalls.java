@@ -101,6 +101,13 @@ record TrinoCalls(TrinoRig rig) {
                 .orElseThrow();
     }
 
+    /** The ID of the transaction that the query began. */
+    String startedTransaction(JsonNode page) throws IOException, InterruptedException {
+        URI info = rig.trino(find(page).site())
+                .resolve("/v1/query/" + page.get("id").asText());
+        return json(send("GET", info, "")).get("startedTransactionId").asText();
+    }
+
     /** The analysts' queries. */
     List<Seen> all() throws IOException, InterruptedException {
         List<Seen> all = new ArrayList<>();

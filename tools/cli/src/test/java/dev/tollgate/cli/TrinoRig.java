@@ -57,6 +57,7 @@ final class TrinoRig implements AutoCloseable {
     String residency = "{metastores: [[tpch]], own_storage: [tpch.*]}";
     UnaryOperator<String> operatorsRules = rules -> rules;
     UnaryOperator<String> configOfFra = config -> config;
+    UnaryOperator<String> configOfGateway = config -> config;
 
     private final Map<String, String> ports = new HashMap<>();
     private final Map<String, String> catalogs = new HashMap<>();
@@ -296,7 +297,7 @@ final class TrinoRig implements AutoCloseable {
                 .awaitOutput("ready to accept connections");
         Files.writeString(
                 folder.resolve("gateway.yaml"),
-                example("gateway.yaml").replace("${ENV:GATEWAY_DATABASE_PASSWORD}", "unused"));
+                configOfGateway.apply(example("gateway.yaml").replace("${ENV:GATEWAY_DATABASE_PASSWORD}", "unused")));
         return java(folder, "-jar", DOWNLOADS.resolve("gateway-ha.jar"), "gateway.yaml");
     }
 

@@ -2,6 +2,7 @@ package dev.tollgate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.cli.TrinoCalls.Result;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientOptions;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 class TrinoSignInTrial {
     private static final String USER = "X-Trino-User";
+    private static final String TRANSACTION = "X-Trino-Transaction-Id";
     private static final String CREDENTIALS = "Authorization";
 
     /** As from a load balancer that ends TLS before the gateway. */
@@ -49,6 +51,8 @@ class TrinoSignInTrial {
         rig = new TrinoRig(folder);
         rig.moreTables = "  - {name: tpch.sf300.*, sites: [fra], gb: 1, allowed_sites: [fra]}\n";
         rig.configOfFra = config -> config.replace(",INSECURE", "");
+        rig.configOfGateway =
+                config -> config.replace("serverConfig:", "serverConfig:\n  http-server.process-forwarded: true");
         rig.start();
         trino = new TrinoCalls(rig);
         List<URI> urls = rig.cluster.nodes().serving().stream()
@@ -89,9 +93,22 @@ class TrinoSignInTrial {
     @Test
     void aPostThatOnlyThePlainPortWouldTakeDoesNotRunAndItsAnalystReadsWhy() throws Exception {
         for (String sql : List.of(ONLY_AT_FRA, "START TRANSACTION")) {
-            assertThat(trino.run(sql, USER, "dora").error()).contains("sign_in_with_a_password_or_token_over_https");
+            assertThat(trino.run(sql, USER, "dora", TRANSACTION, "NONE").error())
+                    .contains("sign_in_with_a_password_or_token_over_https");
         }
         assertNeverAdmitted("dora");
+    }
+
+    @Test
+    void aTransactionOutlivesAPostThatIsTurnedAway() throws Exception {
+        JsonNode page =
+                trino.submit("START TRANSACTION", TRANSACTION, "NONE", CAME_BY, "https", CREDENTIALS, annsPassword());
+        String id = trino.startedTransaction(trino.untilEnd(page));
+
+        assertThat(trino.run(ONLY_AT_FRA, TRANSACTION, id).error()).contains("sign_in_with_a_password");
+        assertThat(trino.run("COMMIT", TRANSACTION, id, CAME_BY, "https", CREDENTIALS, annsPassword())
+                        .error())
+                .isEmpty();
     }
 
     @Test
