@@ -278,8 +278,8 @@ final class Router {
     }
 
     /**
-     * Trino checks no session property when a transaction starts, and a failure within one aborts it. An unknown resource
-     * has the post itself refused, once Trino has checked its credentials.
+     * Trino checks no session property when a transaction starts. An unknown resource has the post itself refused, once
+     * Trino has checked its credentials, and that cannot abort a transaction either.
      */
     private static Map<String, String> failingOn(String name, boolean ofTransaction) {
         return ofTransaction

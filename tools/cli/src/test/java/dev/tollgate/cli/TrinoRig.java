@@ -54,6 +54,7 @@ final class TrinoRig implements AutoCloseable {
 
     // A trial may change these before the start.
     String moreTables = "  - {name: tpch.sf300.*, sites: [iad], gb: 1}\n";
+    String tenants = "";
     String residency = "{metastores: [[tpch]], own_storage: [tpch.*]}";
     UnaryOperator<String> operatorsRules = rules -> rules;
     UnaryOperator<String> configOfFra = config -> config;
@@ -86,7 +87,8 @@ final class TrinoRig implements AutoCloseable {
         }
         configureRouter();
         List<Launch> servers = List.of(startTrino("fra"), startTrino("iad"), startGateway());
-        Topology topology = Documents.read(EXAMPLE.resolve("topology.yaml"), Topology.class);
+        Topology topology = Documents.read(
+                Files.writeString(folder.resolve("topology.yaml"), example("topology.yaml") + tenants), Topology.class);
         cluster = LocalCluster.up(
                 folder.resolve("cluster"), Options.of(topology).withCells(1).withWan(false));
         for (Launch server : servers) {

@@ -62,6 +62,9 @@ class TrinoTrial {
     @BeforeAll
     static void start() throws Exception {
         rig = new TrinoRig(folder);
+        rig.tenants =
+                "tenants: [{name: brief, max_run_s: %d}, {name: bounded, max_run_s: %d}, {name: batch, preemptible: true}]\n"
+                        .formatted(TrinoRig.LEASE_S - 1, TrinoRig.LEASE_S);
         rig.start();
         trino = new TrinoCalls(rig);
         List<URI> urls = rig.cluster.nodes().serving().stream()
@@ -298,6 +301,20 @@ class TrinoTrial {
     @Test
     void aStatementThatCouldOutliveItsLeaseIsRefused() throws Exception {
         assertRefused(trino.post(AT_FRA, "X-Trino-Session", "query_max_run_time=1h"), "could outlive its lease");
+    }
+
+    @Test
+    void aTenantsMaxRunMustCoverTrinosLimitToo() throws Exception {
+        assertRefused(trino.post(AT_FRA, "X-Trino-User", "brief"), "max_run_s");
+        assertThat(trino.run(AT_FRA, "X-Trino-User", "bounded").rows()).isEqualTo("[[25]]");
+    }
+
+    @Test
+    void aPreemptibleTenantsQueryNeedsNoTagAndRunsToItsEnd() throws Exception {
+        JsonNode page = trino.untilEnd(trino.submit(AT_FRA, "X-Trino-User", "batch"));
+        assertThat(page.at("/stats/state").asText()).isEqualTo("FINISHED");
+        assertThat(admission(trino.find(page)).decision().placement().rigid()).isTrue();
+        awaitLease(trino.find(page), Lease.State.COMPLETED);
     }
 
     @Test
