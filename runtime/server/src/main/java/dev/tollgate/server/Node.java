@@ -118,6 +118,7 @@ public final class Node implements AutoCloseable {
         }
         switchboard.start();
         stopSteps.push(switchboard::stopReading);
+        switchboard.requireNoOlderReplica();
         SiteHealth health = config.role() == NodeConfig.Role.AGENT ? watchWorkers(config, cluster, loops, tls) : null;
         SpareThread spareThread = new SpareThread();
         stopSteps.push(spareThread::close);

@@ -28,7 +28,7 @@ record ConnectClient(int port) {
     Map<String, String> settings() {
         return Map.of(
                 "spark.plugins",
-                "org.apache.spark.sql.connect.SparkConnectPlugin",
+                "dev.tollgate.spark.TollgatePlugin,org.apache.spark.sql.connect.SparkConnectPlugin",
                 "spark.connect.grpc.binding.address",
                 HOST,
                 "spark.connect.grpc.binding.port",

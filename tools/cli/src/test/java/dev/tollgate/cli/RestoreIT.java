@@ -13,11 +13,13 @@ import dev.tollgate.deploy.Folders;
 import dev.tollgate.deploy.layout.ArchiveChoice;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Amendment;
+import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.CapacityView.CellView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
@@ -31,6 +33,7 @@ import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.cluster.Options;
 import dev.tollgate.testbed.cluster.Poll;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -134,7 +137,7 @@ class RestoreIT {
                 .assign("other", new Assignment(true, List.of("c"), List.of(), null, null));
         CellView other = new CellView("other", 0, true, null, false, 0, 0, 0, 0, List.of(), List.of());
         List<Path> before = archiveFiles();
-        HttpServer node = HttpServer.create(new InetSocketAddress(Ports.HOST, Ports.free()), 0);
+        HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), Ports.free()), 0);
         answer(node, "/v1/topology", 200, TopologyView.of(twoCells, true, List.of()));
         answer(node, "/v1/capacity", 200, new CapacityView(List.of(), List.of(other), List.of()));
         answer(node, "/v1/cells/all/fence", 400, Map.of("detail", "cell is still answering third."));
@@ -171,6 +174,57 @@ class RestoreIT {
         try (Stream<Path> files = Files.walk(folder.resolve("archive"))) {
             return files.sorted().toList();
         }
+    }
+
+    @Test
+    void aRepeatKeepsTheFirstRunsEndAndWaitAndFoundsNoCellThatHasRun() throws Exception {
+        try (LocalCluster cluster = LocalCluster.prepare(
+                folder.resolve("cluster"), Options.of(Launch.THREE_SITES).withWan(false), Lifetime.ATTACHED)) {
+            cluster.useArchive(new ArchiveChoice(archiveUrl(), null));
+            cluster.start(line -> {});
+            Node agent = cluster.nodes().node("a-agent-1");
+            try (TollgateClient connected = connect(agent)) {
+                awaitUpload(cluster, "all", connected.blocking());
+                String[] oldReplicas = replicasOf("all", cluster);
+                cluster.kill(oldReplicas);
+                ArchivedCell first = restoreToAFile(agent);
+
+                // They upload their own fence, so the archive grows.
+                cluster.restart(oldReplicas);
+                Poll.await(PATIENCE, () -> archived(cluster, "all").size() > first.lastSeq());
+                cluster.kill(oldReplicas);
+                assertThat(restoreToAFile(agent)).isEqualTo(first);
+
+                assertThat(restore("all", "--accept-data-loss").expect(0)).contains("all-2 is up");
+                assertThat(Launch.onCluster(folder, "cell", "restore", "all", "--leases-end-in=9", "--accept-data-loss")
+                                .expect(2))
+                        .contains("was 2 when all was restored");
+
+                awaitUpload(cluster, "all-2", connected.blocking());
+                cluster.kill(replicasOf("all-2", cluster));
+                assertThat(restore("all", "--accept-data-loss").expect(2)).contains("all-2 has run since");
+
+                assertThat(restore("all-2", "--accept-data-loss").expect(0)).contains("all-3 is up");
+                assertThat(restore("all", "--accept-data-loss").expect(2)).contains("all-3 answers its IDs");
+            }
+        }
+    }
+
+    /** As for real machines, so no replica is started. */
+    private ArchivedCell restoreToAFile(Node asked) throws IOException, InterruptedException {
+        Path file = folder.resolve("founding.json");
+        Launch.tollgate(
+                        folder,
+                        "cell",
+                        "restore",
+                        "all",
+                        "--accept-data-loss",
+                        "--url=" + asked.url(),
+                        "--archive=" + archiveUrl(),
+                        "--out=" + file)
+                .expect(0);
+        TopologyView founding = Json.parseReply(Files.readAllBytes(file), TopologyView.class);
+        return new Estate(founding.charter()).restores().get(0).history();
     }
 
     private Launch restore(String... arguments) throws IOException {

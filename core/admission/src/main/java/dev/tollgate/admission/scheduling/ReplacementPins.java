@@ -10,7 +10,6 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Snapshot.HeldLease;
-import dev.tollgate.model.Capability;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;
@@ -58,8 +57,7 @@ final class ReplacementPins {
             return;
         }
         HeldLease lease = leaseOf(booking, plan);
-        Claims unpinned =
-                states.estate().has(Capability.INHERITED_PINS) ? lease.claims().less(old.claims()) : lease.claims();
+        Claims unpinned = lease.claims().less(old.claims());
         if (Pins.mayBeNeededBy(lease) && !loans.behind(unpinned).isEmpty()) {
             Wanted wanted = new Wanted(booking, lease, context.time().stamp());
             byBooking.put(booking, wanted);
