@@ -305,13 +305,13 @@ class TrinoTrial {
 
     @Test
     void aTenantsMaxRunMustCoverTrinosLimitToo() throws Exception {
-        assertRefused(trino.post(AT_FRA, "X-Trino-User", "brief"), "max_run_s");
-        assertThat(trino.run(AT_FRA, "X-Trino-User", "bounded").rows()).isEqualTo("[[25]]");
+        assertRefused(trino.post(AT_IAD, "X-Trino-User", "brief"), "max_run_s");
+        assertThat(trino.run(AT_IAD, "X-Trino-User", "bounded").rows()).isEqualTo("[[25]]");
     }
 
     @Test
     void aPreemptibleTenantsQueryNeedsNoTagAndRunsToItsEnd() throws Exception {
-        JsonNode page = trino.untilEnd(trino.submit(AT_FRA, "X-Trino-User", "batch"));
+        JsonNode page = trino.untilEnd(trino.submit(AT_IAD, "X-Trino-User", "batch"));
         assertThat(page.at("/stats/state").asText()).isEqualTo("FINISHED");
         assertThat(admission(trino.find(page)).decision().placement().rigid()).isTrue();
         awaitLease(trino.find(page), Lease.State.COMPLETED);
