@@ -435,6 +435,8 @@ class TrinoResidencyTrial {
         try {
             Files.writeString(config, sound.replace("etc/tollgate.properties,", ""));
             rig.restartTrino("fra");
+            // For its first seconds, Trino knows no node that has the catalog.
+            await(() -> !trino.runAt("fra", "TABLE hive.open.t").error().contains("No nodes available"));
             assertThat(trino.runAt("fra", "TABLE hive.open.t", USER, "masked").rows())
                     .isEqualTo("[[42]]");
             await(() -> trino.run("SELECT 1").site().equals("iad")
