@@ -79,6 +79,9 @@ public final class CellLoans {
 
     /** The loans on which the claims rest. */
     public List<BorrowedLoan> behind(Claims claims) {
+        if (claims.size() == 0) {
+            return List.of();
+        }
         return Arrays.stream(claims.resources())
                 .mapToObj(states::termOwnersOf)
                 .flatMap(List::stream)

@@ -92,6 +92,10 @@ public final class LiveLeases {
 
     /** The room that stays out past a term for the query, held or replaced, and for those that it has replaced. */
     public Claims pinnedFor(String id) {
+        if (replaced.isEmpty()) { // Every release asks, and the streams below took 4% of a busy leader's thread.
+            HeldLease own = byId.get(id);
+            return own != null && pins.outlastsATerm(own) ? own.claims() : Claims.NONE;
+        }
         Stream<HeldLease> earlier = Stream.concat(Stream.of(id), predecessors.getOrDefault(id, List.of()).stream())
                 .map(replaced::get)
                 .filter(Objects::nonNull)
