@@ -24,13 +24,14 @@ class ProposalTest {
     void piecesJoinAgainAfterABatchThatWasNeverFinished() {
         Proposal.Joiner joiner = new Proposal.Joiner();
         assertThat(joiner.add(pieces(large(1)).get(0).content())).isNull();
-        List<Batch> joined = Stream.of(large(2), Batch.opening(8, 0))
+        Batch opening = new Batch(8, 0, 0, List.of()); // The packed form has no leader's level.
+        List<Batch> joined = Stream.of(large(2), opening)
                 .flatMap(batch -> pieces(batch).stream())
                 .map(piece -> joiner.add(piece.content()))
                 .filter(Objects::nonNull)
                 .map(bytes -> EncodedBatch.read(bytes.toByteArray()).batch())
                 .toList();
-        assertThat(joined).containsExactly(large(2), Batch.opening(8, 0));
+        assertThat(joined).containsExactly(large(2), opening);
     }
 
     @Test
