@@ -21,7 +21,7 @@ A bad post was admitted, and so [billed](bug-KN46-unstarted-statement-billed.md)
 | What one cluster takes, all take. | The statement is placed only among those that took it. |
 | Any error but "Access Denied" shows that Trino let the probe in. | Only the parser's error does. |
 
-The router's main sources went from 4,836 lines to 4,763.
+The router's main sources went from 4,836 lines to 4,772.
 
 **Test.** `SignInsTest` and `HttpCoordinatorTest`. On real servers, `TrinoSignInTrial`: before the fix, a post with no password was admitted and then got HTTP 401, and another was sent to the one cluster that refused it. Its Kerberos ticket is a false one, at a cluster with passwords.
 The expected failure, `SiteWatchTest.aFloodFromTheSameAddressUnderEverNewNamesDoesNotCrowdOutANewUser`, is an ordinary test. Its fake clusters now require a sign-in, since they took any post before.
