@@ -121,11 +121,24 @@ The release had about 2,260 test methods and the features 2,160. The union had 2
 
 The Spark trial's `speeds` still asserts that a transfer takes under half the time that its reserved rate would. It took 0.3 s of an allowed 42 s.
 
+## Its rate
+
+**The union is commit a157dd1c. Later gains are measured from it.** `bench contested` ran on a quiet machine of 32 cores, in turn with 55539368, three times each. Every audit was clean.
+
+| decisions a second | 55539368 | the union | ratio of medians |
+| --- | --- | --- | --- |
+| as merged (0cb7e125) | 49,450, 49,950, 49,500 | 38,000, 42,150, 42,900 | 0.85 |
+| with no streams for a short lease's release (a157dd1c) | 47,400, 54,350, 55,600 | 48,950, 49,600, 47,100 | 0.90 |
+
+The aim was 0.9, and it is met only within the noise. The two rows ran on different machines, so the change's own gain is known only from a profile of `leader.LeaderRounds`, where `EndedPins` took 4% of the leader's thread.
+That thread is the limit on both sides, at 90% busy. It takes 18.4 to 19.5 µs for a decision, against 16.2 to 18.8. The profile shows the rest spread over many small fixes, of which `Intake`'s count of each tenant's backlog is 2%.
+The leader's applying thread takes 16 µs against 12, since it now decodes its own batches and digests them. It is 53% busy, so it is not the limit, but the leader's thread gets cold objects from it. That share was not measured.
+
 ## What is not measured
 
 At the time of the merge, none of these had been done.
 
-- **No timing of the union.** The figures for speed, scale, deadlines, the archive and standbys were measured on the features' commit. The running sums in the digest, and a leader's extra polls for the archive, have no measured cost.
+- The figures for other rows of `bench`, scale, deadlines, the archive and standbys were measured on the features' commit. The running sums in the digest, and a leader's extra polls for the archive, have no measured cost.
 - The replays of real traces with `max_wait_s` were not repeated after the holds changed.
 - Nothing ran on several machines, or against Amazon's S3.
 - Iceberg was not run under Kryo. By reading, its tasks send only rows of bytes and Spark's own broadcast of settings as data.
