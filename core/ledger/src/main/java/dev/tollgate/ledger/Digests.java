@@ -1,6 +1,7 @@
 package dev.tollgate.ledger;
 
 import dev.tollgate.model.Event;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
@@ -66,6 +67,9 @@ final class Digests {
 
     private static long ofTransfer(Transfer transfer) {
         long own = of(transfer.microUsd(), transfer.fromMs(), transfer.fromDateMs(), transfer.lengthMs());
+        for (Transfer.Claim claim : Objects.requireNonNullElse(transfer.claims(), List.<Transfer.Claim>of())) {
+            own = of(own, claim.site().hashCode(), claim.run(), Double.hashCode(claim.margin()), claim.microUsd());
+        }
         Transfer.Line line = transfer.line();
         return line == null
                 ? own
@@ -114,6 +118,8 @@ final class Digests {
             return of(3, release.id().hashCode(), release.cause().name().hashCode());
         } else if (event instanceof Event.Report report) {
             return of(6, report.id().hashCode());
+        } else if (event instanceof Event.Claim claim) {
+            return of(17, claim.id().hashCode(), claim.site().hashCode());
         } else if (event instanceof Event.Loan loan) {
             return of(4, loan.resource().hashCode(), loan.borrower().hashCode(), loan.lent(), loan.returned());
         }

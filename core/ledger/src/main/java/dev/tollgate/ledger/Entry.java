@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Resume.class, name = "resume"),
     @JsonSubTypes.Type(value = Entry.Complete.class, name = "complete"),
     @JsonSubTypes.Type(value = Entry.Cancel.class, name = "cancel"),
+    @JsonSubTypes.Type(value = Entry.ClaimAllowance.class, name = "claim_allowance"),
     @JsonSubTypes.Type(value = Entry.Tick.class, name = "tick"),
     @JsonSubTypes.Type(value = Entry.Barrier.class, name = "barrier"),
     @JsonSubTypes.Type(value = Entry.Problems.class, name = "problems"),
@@ -109,6 +110,9 @@ public sealed interface Entry {
             this(id, null);
         }
     }
+
+    /** Bills a site's margin, and gives its allowance to one run of its relay. A site's first claim wins. */
+    record ClaimAllowance(String id, Transfer.Claim claim) implements Entry {}
 
     /** Moves lease time on, by at most {@link Ledger#MAX_TICK_MS}. */
     record Tick(long elapsedMs) implements Entry {}

@@ -59,6 +59,7 @@ final class QueryManager {
         handlers.on(Entry.Admit.class, this::admit);
         handlers.on(Entry.Reject.class, reject -> reject(reject.query(), reject.decision()));
         handlers.on(Entry.Cancel.class, this::cancel);
+        handlers.on(Entry.ClaimAllowance.class, entry -> claim(entry.id(), entry.claim()));
         handlers.always(Entry.DateProven.class, proven -> spending.prove(proven.date()));
         handlers.always(Entry.DayBegun.class, begun -> spending.begunEverywhere(begun.day()));
     }
@@ -123,6 +124,28 @@ final class QueryManager {
         leaseManager.levelTwo().admitted(admit);
         spending.add(bill, events.timeMs());
         return leaseManager.found(grant(admit, claims, old, tenant), true);
+    }
+
+    private Outcome claim(String id, Transfer.Claim claim) {
+        Leases.Held held = leaseManager.live(id);
+        if (held == null || held.transfer == null || held.transfer.claimAt(claim.site()) != null) {
+            return leaseManager.read(id);
+        }
+        Query query = requireNonNull(leaseManager.decided(held).query());
+        if (claim.microUsd() < 0 || claim.microUsd() > held.transfer.leftUnderTheCaps(query, accounts.estate())) {
+            return ABOVE_A_CAP;
+        }
+        Claims bill = TenantClaims.ofBill(accounts.estate(), tenantOf(query), claim.microUsd());
+        String obstacle = accounts.obstacle(bill, Claims.NONE);
+        if (obstacle != null) {
+            return new Outcome.Refused(obstacle);
+        }
+        spending.add(bill, events.timeMs());
+        held.transfer = held.transfer.with(claim);
+        events.write(
+                (seq, time) -> new Event.Claim(seq, time, id, claim.site(), claim.margin(), claim.microUsd() / 1e6));
+        leaseManager.changed(held.stored());
+        return leaseManager.found(held, false);
     }
 
     private Tenant tenantOf(Query query) {

@@ -3,6 +3,7 @@ package dev.tollgate.ledger;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
@@ -17,13 +18,24 @@ import org.jspecify.annotations.Nullable;
  * @param microUsd all of it is paid, by this query or by those that it replaced
  * @param fromMs in lease time
  * @param line null if this query paid all of it
+ * @param claims null until a relay has claimed its allowance
  */
 public record Transfer(
         long microUsd,
         long fromMs,
         long fromDateMs,
         long lengthMs,
-        @Nullable Line line) {
+        @Nullable Line line,
+        @Nullable List<Claim> claims) {
+    /**
+     * One site's allowance.
+     *
+     * @param run names the count that the relay keeps of this query's bytes. A relay that has lost its count has another.
+     * @param margin from 0 to 1, the share of the margin that it won
+     * @param microUsd what that added to the bill
+     */
+    public record Claim(String site, long run, double margin, long microUsd) {}
+
     /** The stored form of {@link Lease.Line}. */
     public record Line(String first, long billedMicroUsd, long replacements, List<String> sites) {
         public Line {
@@ -48,7 +60,7 @@ public record Transfer(
     private static final long OLDEST_PLAN_MS = 5000;
 
     public Transfer(long microUsd, long fromMs, long fromDateMs, long lengthMs) {
-        this(microUsd, fromMs, fromDateMs, lengthMs, null);
+        this(microUsd, fromMs, fromDateMs, lengthMs, null, null);
     }
 
     /** Null if it costs nothing. Until its holder has heard, the data may still move as fast as the replaced query's. */
@@ -66,18 +78,44 @@ public record Transfer(
     Transfer atTheRateOf(Query query, long clockMs, long dateMs) {
         long ownMs = lengthMsOf(query);
         long passedMs = (long) Math.ceil(movedAt(clockMs, dateMs) * ownMs);
-        return ownMs == lengthMs ? this : new Transfer(microUsd, clockMs - passedMs, dateMs - passedMs, ownMs, line);
+        return ownMs == lengthMs
+                ? this
+                : new Transfer(microUsd, clockMs - passedMs, dateMs - passedMs, ownMs, line, claims);
     }
 
     /** For a replacement that was billed only that much, since the old query had paid the rest. */
     Transfer after(Decision.Admission replaced, Transfer old, long billedMicroUsd) {
         Line before = requireNonNullElse(old.line, new Line(replaced.id(), old.microUsd, 0, List.of()));
-        return new Transfer(microUsd, fromMs, fromDateMs, lengthMs, before.after(replaced.placement(), billedMicroUsd));
+        return new Transfer(
+                microUsd, fromMs, fromDateMs, lengthMs, before.after(replaced.placement(), billedMicroUsd), claims);
     }
 
-    /** What was paid for data that cannot have moved yet. A replacement is not billed for that again. */
+    Transfer with(Claim claim) {
+        List<Claim> all = Stream.concat(allClaims(), Stream.of(claim)).toList();
+        return new Transfer(microUsd, fromMs, fromDateMs, lengthMs, line, all);
+    }
+
+    public @Nullable Claim claimAt(String site) {
+        return allClaims().filter(claim -> claim.site.equals(site)).findFirst().orElse(null);
+    }
+
+    /** What claims may still add to the bill, under the query's {@code max_usd} and its tenant's {@code max_query_usd}. */
+    public long leftUnderTheCaps(Query query, Estate estate) {
+        Double capUsd = estate.rulesOf(query.tenant()).capBill(query).maxUsd();
+        double claimed = allClaims().mapToDouble(Claim::microUsd).sum();
+        return capUsd == null ? Long.MAX_VALUE : (long) Math.max(0, capUsd * 1e6 - microUsd - claimed);
+    }
+
+    private Stream<Claim> allClaims() {
+        return claims == null ? Stream.empty() : claims.stream();
+    }
+
+    /**
+     * What was paid for data that cannot have moved yet. A replacement is not billed for that again. Relays give spare
+     * bandwidth, so after a claim all of it may have moved.
+     */
     public long unspentAt(long clockMs, long dateMs) {
-        return (long) (microUsd * (1 - movedAt(clockMs, dateMs)));
+        return claims != null ? 0 : (long) (microUsd * (1 - movedAt(clockMs, dateMs)));
     }
 
     /** The most that a replacement's plan can rightly have found unspent, if it is logged then. */

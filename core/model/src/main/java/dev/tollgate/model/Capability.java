@@ -68,7 +68,7 @@ public enum Capability {
     /** A line of replacements counts once on a standing share, even if its latest query came on to that at a renewal. */
     SHARES_BY_LINE(FeatureLevel.FOUR),
 
-    /** A lease records what its line of replacements has been billed in all, for the relays. */
+    /** A lease records what its line of replacements has been billed in all. Relays of 0.5.0 count by that. */
     BILLED_LINES(FeatureLevel.FOUR),
 
     /** The ledger notes how far off its events' dates were while it could not know the date. */
@@ -121,6 +121,9 @@ public enum Capability {
 
     /** Usage is summed by the values of labels. */
     LABEL_USAGE(FeatureLevel.FIVE),
+
+    /** A relay claims its site's allowance in the ledger before the first byte, and its margin is billed. */
+    CLAIMED_ALLOWANCES(FeatureLevel.FIVE),
 
     /** A cell may remove a voter, and add a standby in its place. */
     STANDBYS(FeatureLevel.FIVE),

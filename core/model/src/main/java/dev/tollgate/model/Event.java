@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Reject.class, name = "reject"),
     @JsonSubTypes.Type(value = Event.Release.class, name = "release"),
     @JsonSubTypes.Type(value = Event.Report.class, name = "report"),
+    @JsonSubTypes.Type(value = Event.Claim.class, name = "claim"),
     @JsonSubTypes.Type(value = Event.Loan.class, name = "loan"),
     @JsonSubTypes.Type(value = Event.Capacity.class, name = "capacity"),
     @JsonSubTypes.Type(value = Event.Amend.class, name = "topology"),
@@ -25,7 +26,11 @@ public sealed interface Event {
 
     /** Reports go only by these events' dates. A new cell logs others by itself, before it has heard any date but one machine's. */
     default boolean concernsAQuery() {
-        return this instanceof Admit || this instanceof Reject || this instanceof Release || this instanceof Report;
+        return this instanceof Admit
+                || this instanceof Reject
+                || this instanceof Release
+                || this instanceof Report
+                || this instanceof Claim;
     }
 
     /**
@@ -72,6 +77,14 @@ public sealed interface Event {
 
     /** What a replaced query really used. Its holder tells that only after the release. */
     record Report(long seq, Instant time, String id, Actual actual) implements Event {}
+
+    /**
+     * The relay at that site has claimed its allowance. The query then gives its replacement no credit.
+     *
+     * @param margin from 0 to 1, the share of the margin that it won
+     * @param usd what that adds to its tenant's bills
+     */
+    record Claim(long seq, Instant time, String id, String site, double margin, double usd) implements Event {}
 
     /**
      * Both counters of one loan, as this cell knows them after a change. The cell is its owner or its borrower.

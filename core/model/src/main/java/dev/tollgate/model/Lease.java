@@ -21,7 +21,7 @@ public record Lease(
         @Nullable Resumed resumed,
         @Nullable Line line) {
     /**
-     * The query, and those before it that have paid toward its bill. What they move together is limited by what they paid.
+     * The query, and those before it that have paid toward its bill. Only relays of 0.5.0 count by it.
      *
      * @param first the ID of the earliest
      * @param replacements how many came before this one

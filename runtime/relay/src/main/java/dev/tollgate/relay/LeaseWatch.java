@@ -57,6 +57,11 @@ final class LeaseWatch {
         return permit != null && isHeld() ? Future.succeededFuture(permit) : Future.failedFuture(fault);
     }
 
+    /** Completes once the permit may fetch from other sites. */
+    Future<?> claim(Permit permit) {
+        return permit.traffic.claim.await(run -> records.claim(holder, permit.site, run, permit.scale));
+    }
+
     /** The read is stopped when the lease ends. */
     synchronized void guard(Pump read) {
         openReads.add(read);
@@ -128,8 +133,7 @@ final class LeaseWatch {
                     query,
                     held.admission.placement(),
                     Rank.of(query, held.admission, topologies.estate()),
-                    held.lease.line(),
-                    topologies.prices());
+                    held.lease.line() != null);
         }
         TenantTree tenants = topologies.estate().tenants();
         permit.weights = tenants.hasWeights() ? tenants.weightsOf(query.tenant()) : null;
@@ -157,14 +161,10 @@ final class LeaseWatch {
     }
 
     private String endOfLease() {
-        return refused || isReplaced() ? "its lease has ended" : "the cluster has not confirmed its lease in time";
+        return refused ? "its lease has ended" : "the cluster has not confirmed its lease in time";
     }
 
     private boolean isHeld() {
-        return Monotonic.millis() < heldUntilMs && !isReplaced();
-    }
-
-    private boolean isReplaced() {
-        return permit != null && permit.bill.isClosed();
+        return Monotonic.millis() < heldUntilMs;
     }
 }

@@ -1,11 +1,8 @@
 package dev.tollgate.relay;
 
-import dev.tollgate.model.Lease;
-import dev.tollgate.relay.hop.LineQuestion;
 import io.vertx.core.Future;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.function.Function;
 
 /** The queries that read through this relay. */
 final class LeaseWatches {
@@ -17,11 +14,9 @@ final class LeaseWatches {
     private final Records records;
     private final Topologies topologies;
     private final Permits permits;
-    private final long lineWaitMs;
     private final Map<Records.Holder, LeaseWatch> watches = new HashMap<>();
 
-    LeaseWatches(Records records, Topologies topologies, Permits permits, long lineWaitMs) {
-        this.lineWaitMs = lineWaitMs;
+    LeaseWatches(Records records, Topologies topologies, Permits permits) {
         this.records = records;
         this.topologies = topologies;
         this.permits = permits;
@@ -39,21 +34,6 @@ final class LeaseWatches {
         LeaseWatch watch = watches.get(holder);
         Future<?> allowed = watch != null && watch.isFollowed() ? Future.succeededFuture() : records.record(holder);
         return allowed.map(yes -> permits.trafficOf(holder.id()).linkBytes());
-    }
-
-    /** Stops the reads of the line's earlier queries, and returns the worth of what they have read here. */
-    double closeBefore(LineQuestion asker) {
-        double usd = permits.closeBefore(asker);
-        step();
-        return usd;
-    }
-
-    /** Completes when the permit may be charged. */
-    Future<?> askEarlierSites(Permit permit, Function<LineQuestion, Future<Double>> relays) {
-        Lease.Line line = permit.bill.line();
-        return line == null
-                ? Future.succeededFuture()
-                : permit.traffic.earlierSites.ask(line, permit.site, topologies.estate(), relays, lineWaitMs);
     }
 
     synchronized void step() {

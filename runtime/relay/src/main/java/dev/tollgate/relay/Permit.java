@@ -1,6 +1,8 @@
 package dev.tollgate.relay;
 
-import dev.tollgate.model.Lease;
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.model.Allowances;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Weight;
@@ -11,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -31,29 +34,17 @@ final class Permit {
     final Slots.Owner owner;
     private final RecentReads recent;
 
-    final Bill bill;
-    private final Map<String, Double> usdPerByte;
     private final double rank;
     final String site;
-    private final long allowedBytes;
+    final double scale;
+    private final Allowances.Limit atSite;
     private final Map<Allowances.Transfer, List<Route>> routes = new HashMap<>();
 
     /**
-     * What the query's line of replacements has paid and spent.
+     * A link, named also by the site that sends on it. It is not planned if the query declared no bytes for it.
      *
-     * @param line null for a query that paid its own bill, which its allowances keep it to
+     * @param allowedBytes to all sites. Its sender counts those, since only it sees the bytes whose reader left.
      */
-    record Bill(Lease.@Nullable Line line, LineSpending spent) {
-        long place() {
-            return line == null ? 0 : line.replacements();
-        }
-
-        boolean isClosed() {
-            return spent.isClosed(place());
-        }
-    }
-
-    /** A link, named also by the site that sends on it. It is not planned if the query declared no bytes for it. */
     private record Link(
             String name, String from, boolean planned, double floorBytesPerS, long allowedBytes, LongAdder delivered) {}
 
@@ -64,11 +55,13 @@ final class Permit {
                 Comparator.<Route>comparingDouble(route -> route.share).thenComparing(Route::origin);
 
         private final List<Link> links;
+        private final Map<String, Allowances.Limit> limits = new LinkedHashMap<>(2);
         private final double share;
         private final AtomicInteger opening = new AtomicInteger();
         private final AtomicLong dealtBytes = new AtomicLong();
 
-        private Route(List<Link> links, double share) {
+        private Route(List<Link> links, double share, Map<String, Allowances.Limit> toSite) {
+            links.forEach(link -> limits.put(link.name, requireNonNull(toSite.get(link.name))));
             this.links = links;
             this.share = share;
         }
@@ -84,6 +77,7 @@ final class Permit {
                 var allowance = new ReadRoute.Allowance(link.allowedBytes, link.delivered.sum());
                 stops.add(new ReadRoute.Stop(link.from, null, link.floorBytesPerS, allowance));
             }
+            long allowedBytes = traffic.claim.bytesOf(atSite);
             long usedBytes = Math.max(0, traffic.chargedBytes() - recent.excusable(file, range, allowedBytes));
             stops.add(new ReadRoute.Stop(site, null, 0, new ReadRoute.Allowance(allowedBytes, usedBytes)));
             opening.incrementAndGet();
@@ -98,7 +92,8 @@ final class Permit {
             if (links.isEmpty() || asked.length() == 0) {
                 return unsent -> {};
             }
-            RecentReads.Sent read = recent.begin(file, range, version, asked, allowedBytes, this::charge);
+            RecentReads.Sent read =
+                    recent.begin(file, range, version, asked, traffic.claim.bytesOf(atSite), this::charge);
             return unsent -> refund(recent.end(read, unsent));
         }
 
@@ -114,36 +109,21 @@ final class Permit {
 
         /** A read within the site is free. */
         void charge(long bytes) {
-            if (bill.isClosed()) {
-                throw new ReadRefusal(409, id + " has been replaced.");
-            }
-            if (!links.isEmpty() && !traffic.tryCharge(bytes, allowedBytes)) {
-                throw ReadRefusal.beyondAllowance(id, allowedBytes, "to " + site);
-            }
-            if (!bill.spent.trySpend(bill.place(), usd(bytes), leftUsd() + usd(Allowances.SLACK_BYTES))) {
-                traffic.refund(bytes);
-                throw new ReadRefusal(
-                        ReadRefusal.BEYOND_ALLOWANCE,
-                        id
-                                + " and the queries that it replaced would read more than they were billed for. Submit one that replaces it, and count in its gb what they have read.");
+            if (isRemote()) {
+                traffic.charge(bytes, id, site, atSite, limits);
             }
         }
 
-        private double usd(long bytes) {
-            return bytes
-                    * links.stream()
-                            .mapToDouble(link -> usdPerByte.getOrDefault(link.name, 0.0))
-                            .sum();
+        boolean isRemote() {
+            return !links.isEmpty();
         }
 
-        void refund(long bytes) {
-            traffic.refund(links.isEmpty() ? 0 : bytes);
-            bill.spent.refund(bill.place(), usd(bytes));
+        private void refund(long bytes) {
+            traffic.refund(bytes, limits.keySet());
         }
 
         void delivered(int bytes) {
             links.forEach(link -> link.delivered.add(bytes));
-            bill.spent.delivered(bill.place(), usd(bytes));
         }
 
         private double lead() {
@@ -158,11 +138,9 @@ final class Permit {
             String site,
             double scale,
             Traffic traffic,
-            RecentReads recent,
-            Bill bill,
-            Map<String, Double> prices) {
+            RecentReads recent) {
         this.recent = recent;
-        this.bill = bill;
+        this.scale = scale;
         id = query.id();
         tenant = query.tenant();
         owner = new Slots.Owner(tenant, id, placement.floor() > 0, rank);
@@ -170,26 +148,16 @@ final class Permit {
         this.site = site;
         this.traffic = traffic;
         Allowances allowances = new Allowances(query, placement, scale);
-        allowedBytes = allowances.atSite(site);
-        usdPerByte = allowances.usdPerByte(placement.usd(), prices);
+        atSite = allowances.atSite(site);
         Map<String, Long> needs = placement.needs(query).kbps();
         allowances.routes.forEach((transfer, shares) -> {
             if (transfer.site().equals(site)) {
                 List<Route> own = new ArrayList<>();
-                shares.forEach(
-                        (sites, share) -> own.add(new Route(links(sites, placement, needs, allowances, scale), share)));
+                shares.forEach((sites, share) -> own.add(
+                        new Route(links(sites, placement, needs, allowances), share, allowances.linksTo(site))));
                 routes.put(transfer, own);
             }
         });
-    }
-
-    /** What the query's predecessors have left. It is negative once they have used this site's slack. */
-    private double leftUsd() {
-        if (bill.line == null) {
-            return Double.POSITIVE_INFINITY;
-        }
-        return Math.max(0, Allowances.MARGIN * bill.line.billedUsd() - traffic.earlierSites.usd())
-                - bill.spent.closeBefore(bill.place());
     }
 
     /** For a look at this site's own files, which moves no byte. */
@@ -225,18 +193,22 @@ final class Permit {
         return 3072
                 + routes.values().stream()
                         .flatMap(List::stream)
-                        .mapToLong(route -> 256 * (1L + route.links.size()))
+                        .mapToLong(route -> 384 * (1L + route.links.size()))
                         .sum();
     }
 
-    private List<Link> links(
-            List<String> sites, Placement placement, Map<String, Long> needs, Allowances allowances, double scale) {
+    private List<Link> links(List<String> sites, Placement placement, Map<String, Long> needs, Allowances allowances) {
         List<Link> links = new ArrayList<>();
         for (String name : Allowances.links(sites)) {
             boolean planned = needs.getOrDefault(name, 0L) > 0;
             double floor = Topologies.bytesPerS(placement.reserved().kbps().getOrDefault(name, 0L), scale);
             links.add(new Link(
-                    name, sites.get(links.size()), planned, floor, allowances.onLink(name), traffic.delivered(name)));
+                    name,
+                    sites.get(links.size()),
+                    planned,
+                    floor,
+                    (long) allowances.onLink(name).bytes(1),
+                    traffic.delivered(name)));
         }
         return links;
     }

@@ -1,16 +1,13 @@
 package dev.tollgate.relay;
 
-import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
-import dev.tollgate.relay.hop.LineQuestion;
 import dev.tollgate.relay.hop.ReadRefusal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The permits in use, within a budget of memory. A query's traffic is never forgotten while it has one. */
 final class Permits {
@@ -33,12 +30,10 @@ final class Permits {
     }
 
     /** A tenant may hold as much memory as stays free, so some is left for others. */
-    synchronized Permit issue(
-            Query query, Placement placement, double rank, Lease.@Nullable Line line, Map<String, Double> prices) {
+    synchronized Permit issue(Query query, Placement placement, double rank, boolean hasCredit) {
         Traffic traffic = trafficOf(query.id());
-        Permit.Bill bill = new Permit.Bill(line, line == null ? traffic.line : keptLonger(line.first()).line);
-        Permit permit =
-                new Permit(query, placement, rank, site, scale, traffic, new RecentReads(endedReads), bill, prices);
+        traffic.claim.isFor(placement, hasCredit);
+        Permit permit = new Permit(query, placement, rank, site, scale, traffic, new RecentReads(endedReads));
         long bytes = permit.heapBytes();
         if (heapBytesByTenant.getOrDefault(permit.tenant, 0L) + bytes > freeHeapBytes) {
             throw new ReadRefusal(429, "This relay follows too many of this tenant's queries. Complete some.");
@@ -52,27 +47,10 @@ final class Permits {
     synchronized void retire(Permit permit) {
         charge(permit.tenant, -permit.heapBytes());
         if (byId.computeIfPresent(permit.id, (id, own) -> own.remove(permit) && own.isEmpty() ? null : own) == null) {
-            keepEnded(permit.id, permit.traffic);
-        }
-    }
-
-    synchronized double closeBefore(LineQuestion asker) {
-        return keptLonger(asker.first()).line.closeBefore(asker.replacements());
-    }
-
-    private Traffic keptLonger(String id) {
-        Traffic traffic = trafficOf(id);
-        if (!byId.containsKey(id)) {
-            keepEnded(id, traffic);
-        }
-        return traffic;
-    }
-
-    private void keepEnded(String id, Traffic traffic) {
-        ended.remove(id);
-        ended.put(id, traffic);
-        if (ended.size() > MOST_ENDED) {
-            ended.remove(ended.keySet().iterator().next());
+            ended.put(permit.id, permit.traffic);
+            if (ended.size() > MOST_ENDED) {
+                ended.remove(ended.keySet().iterator().next());
+            }
         }
     }
 

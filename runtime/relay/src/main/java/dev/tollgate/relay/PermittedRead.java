@@ -53,16 +53,21 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
     /** Takes the first of the routes whose links have allowance for it, and whose copy has the version that it asks for. */
     private Future<Content> open(List<Permit.Route> routes, UnaryOperator<Read> form) {
         Permit.Route first = routes.get(0);
-        return Future.succeededFuture().compose(nothing -> open(first, form)).compose(content -> {
+        return Future.succeededFuture().compose(nothing -> open(first, form)).transform(answer -> {
+            int status = answer.succeeded() ? answer.result().status() : ReadRefusal.statusOf(answer.cause());
             List<Permit.Route> others = routes.stream()
                     .skip(1)
-                    .filter(route -> content.status() == ReadRefusal.BEYOND_ALLOWANCE
-                            || (content.status() == 412 && !route.origin().equals(first.origin())))
+                    .filter(route -> status == ReadRefusal.BEYOND_ALLOWANCE
+                            || (status == 412 && !route.origin().equals(first.origin())))
                     .toList();
             if (others.isEmpty()) {
-                return Future.succeededFuture(content);
+                return answer.succeeded()
+                        ? Future.succeededFuture(answer.result())
+                        : Future.failedFuture(answer.cause());
             }
-            content.body().close();
+            if (answer.succeeded()) {
+                answer.result().body().close();
+            }
             return open(others, form);
         });
     }

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** What an engine calls. */
 final class ReadEndpoints {
@@ -107,7 +108,7 @@ final class ReadEndpoints {
         // retries.
         Future<Void> settled = hasJustWoken() ? vertx.timer(SETTLING_MS) : Future.succeededFuture();
         settled.compose(now -> onThisLoop(leases.confirm(holder)))
-                .compose(this::withEarlierSitesAsked)
+                .compose(held -> claimed(held, input, file.group("site")))
                 .map(held -> {
                     List<Permit.Route> routes = held.permit().choose(input, file.group("site"));
                     Pump pump = forwarder.accept(request, held.permit().owner);
@@ -123,11 +124,14 @@ final class ReadEndpoints {
                 .onFailure(fault -> ReadRefusal.send(fault, request.response()));
     }
 
-    private Future<LeaseWatches.Held> withEarlierSitesAsked(LeaseWatches.Held held) {
-        Future<?> asked = leases.askEarlierSites(held.permit(), forwarder::ask);
-        return asked.isComplete()
+    private Future<LeaseWatches.Held> claimed(LeaseWatches.Held held, int input, @Nullable String ranAt) {
+        if (held.permit().choose(input, ranAt).stream().noneMatch(Permit.Route::isRemote)) {
+            return Future.succeededFuture(held);
+        }
+        Future<?> claim = held.watch().claim(held.permit());
+        return claim.succeeded()
                 ? Future.succeededFuture(held)
-                : onThisLoop(asked).map(held);
+                : onThisLoop(claim).map(held);
     }
 
     private boolean hasJustWoken() {

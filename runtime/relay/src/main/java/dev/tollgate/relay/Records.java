@@ -2,6 +2,7 @@ package dev.tollgate.relay;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Allowances;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
@@ -15,12 +16,14 @@ import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpClient;
 import io.vertx.core.http.HttpClientOptions;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.PoolOptions;
 import io.vertx.core.http.RequestOptions;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Asks the cluster for a query's record, with the reader's own token. So the cluster decides who holds a query. */
+/** Asks the cluster for a query's record and allowance, with the reader's own token. So the cluster decides who holds a query. */
 final class Records {
     private static final int TIMEOUT_MS = 5000;
     private static final int CONNECTIONS = 2048;
@@ -58,11 +61,21 @@ final class Records {
 
     /** Fails with a {@link ReadRefusal} if the cluster gives no record, and with anything else if it gives no answer. */
     Future<QueryRecord> record(Holder holder) {
-        return get(holder, "").map(body -> Json.parseReply(body.getBytes(), QueryRecord.class));
+        return call(holder, "", null).map(body -> Json.parseReply(body.getBytes(), QueryRecord.class));
     }
 
     Future<Query> query(Holder holder) {
-        return get(holder, "/query").map(body -> Json.parseReply(body.getBytes(), Query.class));
+        return call(holder, "/query", null).map(body -> Json.parseReply(body.getBytes(), Query.class));
+    }
+
+    /** A node of 0.5.0 has no such path, and while one runs, no claim can be logged. Later ones never answer 404 here. */
+    Future<Allowances.Grant> claim(Holder holder, String site, long run, double scale) {
+        Buffer claim = Buffer.buffer(Json.bytes(Map.of("site", site, "run", run, "scale", scale)));
+        return call(holder, "/allowance", claim)
+                .map(body -> Json.parseReply(body.getBytes(), Allowances.Grant.class))
+                .recover(fault -> ReadRefusal.statusOf(fault) == 404
+                        ? Future.succeededFuture(Allowances.Grant.PROVISIONAL)
+                        : Future.failedFuture(fault));
     }
 
     /** A large one takes a while to parse. */
@@ -75,7 +88,7 @@ final class Records {
     /** Any token may read it.  */
     Future<CapacityView> capacity(String authorization) {
         return capacityNodes
-                .ask(url -> ask(url + "/v1/capacity", authorization, ""))
+                .ask(url -> ask(url + "/v1/capacity", authorization, "", null))
                 .compose(body ->
                         vertx.executeBlocking(() -> Json.parseReply(body.getBytes(), CapacityView.class), false));
     }
@@ -88,14 +101,14 @@ final class Records {
     private Future<Buffer> getTopology(String authorization) {
         return turns.run(
                 "/topology " + authorization,
-                () -> topologyNodes.ask(url -> ask(url + "/v1/topology", authorization, "")));
+                () -> topologyNodes.ask(url -> ask(url + "/v1/topology", authorization, "", null)));
     }
 
-    private Future<Buffer> get(Holder holder, String suffix) {
+    private Future<Buffer> call(Holder holder, String suffix, @Nullable Buffer post) {
         String path = "/v1/queries/" + holder.id + suffix;
         return turns.run(
                 homeOf(holder.id) + " " + holder.authorization,
-                () -> nodes.ask(url -> ask(url + path, holder.authorization, holder.id)));
+                () -> nodes.ask(url -> ask(url + path, holder.authorization, holder.id, post)));
     }
 
     /** Calls take turns by cell, so that a silent one holds up no other. A later site or cell counts as one of its own. */
@@ -107,13 +120,16 @@ final class Records {
         }
     }
 
-    private Future<Buffer> ask(String url, String authorization, String id) {
+    private Future<Buffer> ask(String url, String authorization, String id, @Nullable Buffer post) {
         RequestOptions options = new RequestOptions().setAbsoluteURI(url).setTimeout(TIMEOUT_MS);
         if (!authorization.isEmpty()) {
             options.putHeader("Authorization", authorization);
         }
+        if (post != null) {
+            options.setMethod(HttpMethod.POST).putHeader("Content-Type", "application/json");
+        }
         return client.request(options)
-                .compose(request -> request.send()
+                .compose(request -> (post == null ? request.send() : request.send(post))
                         .compose(response -> response.body().map(body -> checked(id, response.statusCode(), body))));
     }
 

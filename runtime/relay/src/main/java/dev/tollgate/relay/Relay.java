@@ -46,13 +46,13 @@ public final class Relay implements AutoCloseable {
 
     /** Returns once it listens. */
     public static Relay start(Path configFile) throws IOException {
-        return start(configFile, Runtime.getRuntime().maxMemory(), EarlierSites.LONGEST_WAIT_MS);
+        return start(configFile, Runtime.getRuntime().maxMemory());
     }
 
-    static Relay start(Path configFile, long heapBytes, long lineWaitMs) throws IOException {
+    static Relay start(Path configFile, long heapBytes) throws IOException {
         Relay relay = new Relay();
         try {
-            relay.assemble(ConfigFile.watch(configFile), heapBytes, lineWaitMs);
+            relay.assemble(ConfigFile.watch(configFile), heapBytes);
             return relay;
         } catch (IOException | RuntimeException fault) {
             relay.close();
@@ -72,7 +72,7 @@ public final class Relay implements AutoCloseable {
         }
     }
 
-    private void assemble(Watched<NodeConfig> file, long heapBytes, long lineWaitMs) throws IOException {
+    private void assemble(Watched<NodeConfig> file, long heapBytes) throws IOException {
         stopSteps.push(file::close);
         NodeConfig config = file.get();
         NodeConfig.Relay settings = requireNonNull(config.relay());
@@ -107,16 +107,14 @@ public final class Relay implements AutoCloseable {
         LeaseWatches leases = new LeaseWatches(
                 records,
                 new Topologies(vertx, records, founding, rates, settings.scale()),
-                new Permits(config.site(), settings.scale(), heapBytes / 8, new EndedReads(heapBytes / 32)),
-                lineWaitMs);
+                new Permits(config.site(), settings.scale(), heapBytes / 8, new EndedReads(heapBytes / 32)));
         Forwarder forwarder = new Forwarder(
                 vertx,
                 tls,
                 file::get,
                 files,
                 new Forwarder.Limits(mostReads, -1, (int) Math.min(MOST_OVERFLOW_BYTES, heapBytes / 8)),
-                links,
-                leases::closeBefore);
+                links);
         loops.next().runOnContext(now -> vertx.setPeriodic(LeaseWatches.STEP_MS, timer -> leases.step()));
 
         Address bulk = Address.parse(requireNonNull(config.listen().bulk()));

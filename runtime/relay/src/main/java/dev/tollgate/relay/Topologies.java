@@ -6,13 +6,10 @@ import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
-import dev.tollgate.model.Link;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.relay.link.LinkRates;
 import io.vertx.core.Vertx;
-import java.util.HashMap;
-import java.util.Map;
 
 /** Follows the topology and the links' reservations while anything is read here. Neither is waited for, so reads go on while the cluster is silent. */
 final class Topologies {
@@ -24,7 +21,6 @@ final class Topologies {
     private final LinkRates rates;
     private final double scale;
     private volatile Estate estate;
-    private volatile Map<String, Double> prices;
 
     /** Only its place in the order of versions counts. */
     private volatile LinkRates.Rate adopted = new LinkRates.Rate(0, 0);
@@ -39,21 +35,6 @@ final class Topologies {
         this.rates = rates;
         this.scale = scale;
         estate = founding;
-        prices = pricesIn(founding);
-    }
-
-    /** Each link's, for a GB. */
-    Map<String, Double> prices() {
-        return prices;
-    }
-
-    private static Map<String, Double> pricesIn(Estate estate) {
-        Map<String, Double> prices = new HashMap<>();
-        for (Link link : estate.topology().links()) {
-            prices.put(Resource.linkName(link.a(), link.b()), link.usdPerGb());
-            prices.put(Resource.linkName(link.b(), link.a()), link.usdPerGbBack());
-        }
-        return prices;
     }
 
     /** The newest that is known. The founding one may be years old, so no rate is taken from it. */
@@ -99,7 +80,6 @@ final class Topologies {
                     view.ownership(),
                     null));
             adopted = offered;
-            prices = pricesIn(estate);
             for (String name : view.resources()) {
                 Resource resource = estate.resource(estate.resourceIndex(name));
                 if (resource.kind() == Resource.Kind.LINK) {

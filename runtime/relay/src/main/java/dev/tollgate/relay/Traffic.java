@@ -1,7 +1,11 @@
 package dev.tollgate.relay;
 
+import dev.tollgate.model.Allowances;
+import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.relay.hop.ReadRoute;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -9,13 +13,11 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** What one query has read through this relay from other sites, with any token. */
 final class Traffic {
-    /** Of the line that begins with this query. */
-    final LineSpending line = new LineSpending();
-
-    final EarlierSites earlierSites = new EarlierSites();
+    final Claim claim = new Claim();
 
     private final Map<String, LongAdder> deliveredByLink = new ConcurrentHashMap<>();
     private final long id = ThreadLocalRandom.current().nextLong();
+    private final Map<String, Long> chargedByLink = new HashMap<>();
     private long chargedBytes;
     private int faults;
 
@@ -44,13 +46,22 @@ final class Traffic {
         return chargedBytes;
     }
 
-    synchronized boolean tryCharge(long bytes, long allowedBytes) {
-        boolean fits = bytes <= allowedBytes - chargedBytes;
-        chargedBytes += fits ? bytes : 0;
-        return fits;
+    /** Throws, and charges nothing, if the bytes would pass the site's limit or one of the route's links'. */
+    synchronized void charge(
+            long bytes, String query, String site, Allowances.Limit atSite, Map<String, Allowances.Limit> links) {
+        if (bytes > claim.bytesOf(atSite) - chargedBytes) {
+            throw ReadRefusal.beyondAllowance(query, claim.bytesOf(atSite), "to " + site);
+        }
+        links.forEach((link, limit) -> {
+            if (bytes > claim.bytesOf(limit) - chargedByLink.getOrDefault(link, 0L)) {
+                throw ReadRefusal.beyondAllowance(query, claim.bytesOf(limit), "on " + link);
+            }
+        });
+        refund(-bytes, links.keySet());
     }
 
-    synchronized void refund(long bytes) {
+    synchronized void refund(long bytes, Set<String> links) {
+        links.forEach(link -> chargedByLink.merge(link, -bytes, Long::sum));
         chargedBytes -= bytes;
     }
 }

@@ -65,14 +65,26 @@ class AllowanceAfterFaultsTest {
     }
 
     @Test
-    @KnownBug("KN45")
     void aRestartOfEveryRelayOnTheRouteGivesNoNewAllowance() throws Exception {
         rig.admit("q", GB, FAST_KBPS, 60, "ac");
+        rig.bill("q", 1, null);
         assertThat(rig.get("c", "q" + FILE).statusCode()).as("the first read").isEqualTo(200);
         rig.restart("a");
         rig.restart("c");
 
         assertThat(rig.get("c", "q" + FILE).statusCode()).as("the second read").isEqualTo(402);
+    }
+
+    /** The claim has paid for 5.26 MB. */
+    @Test
+    @KnownBug("NEW3160")
+    void bytesThatAreSentTwiceFitWhatWasBilled() throws Exception {
+        rig.admit("q", GB, FAST_KBPS, 60, "ac");
+        rig.bill("q", 1, null);
+        long bytes = rig.get("c", "q" + FILE).body().length;
+        bytes += rig.get("c", "q" + FILE, "Range", "bytes=1-").body().length;
+
+        assertThat(bytes).isLessThan(5_300_000);
     }
 
     @Test

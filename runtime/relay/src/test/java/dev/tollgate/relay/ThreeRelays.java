@@ -3,8 +3,10 @@ package dev.tollgate.relay;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Allowances;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
@@ -26,6 +28,7 @@ import io.netty.pkitesting.CertificateBuilder;
 import io.netty.pkitesting.X509Bundle;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.IOException;
@@ -58,7 +61,6 @@ final class ThreeRelays implements AutoCloseable {
     private static final ClusterConfig FOUNDING =
             ClusterConfig.found(topology(10, 10, 10)).withClusterId(CLUSTER_ID);
 
-    private static final long LINE_WAIT_MS = 60_000;
     static final long FAST_KBPS = 10_000_000;
 
     final Tls tls;
@@ -71,6 +73,15 @@ final class ThreeRelays implements AutoCloseable {
 
     /** No call about an ID that ends so is answered. */
     volatile String silentSuffix = "@none";
+
+    /** By a query's ID, a space and a site: the first run that claimed it. */
+    final Map<String, Long> claimedRuns = new ConcurrentHashMap<>();
+
+    /** A claim is logged whatever its status, as if its answer were lost. */
+    volatile int claimsAnswer = 200;
+
+    volatile boolean logsClaims = true;
+    volatile double margin = 1;
 
     final AtomicInteger unanswered = new AtomicInteger();
 
@@ -147,7 +158,7 @@ final class ThreeRelays implements AutoCloseable {
                             relay,
                             null,
                             null));
-            relays.put(site, Relay.start(file, heapBytes, LINE_WAIT_MS));
+            relays.put(site, Relay.start(file, heapBytes));
         }
     }
 
@@ -172,7 +183,7 @@ final class ThreeRelays implements AutoCloseable {
 
     void restart(String site) throws IOException {
         relays.get(site).close();
-        relays.put(site, Relay.start(root.resolve(site + ".json"), heapBytes, LINE_WAIT_MS));
+        relays.put(site, Relay.start(root.resolve(site + ".json"), heapBytes));
     }
 
     /** {@code path} follows {@code /v1/queries/}. */
@@ -296,6 +307,11 @@ final class ThreeRelays implements AutoCloseable {
             unanswered.incrementAndGet();
             return;
         }
+        if (request.method().equals(HttpMethod.POST) && TOKEN.equals(request.getHeader("Authorization"))) {
+            request.body()
+                    .onSuccess(body -> answerClaim(request, path[3], Json.parse(body.getBytes(), JsonNode.class)));
+            return;
+        }
         Object known = ofTopology
                 ? TopologyView.of(config, true, List.of())
                 : ofCapacity ? capacity() : (path.length > 4 ? queries : records).get(path[3]);
@@ -303,6 +319,17 @@ final class ThreeRelays implements AutoCloseable {
                 ? 503
                 : !TOKEN.equals(request.getHeader("Authorization")) ? 401 : known == null ? 404 : 200;
         Object body = status == 200 ? known : Map.of("detail", "The cluster says " + status);
+        request.response().setStatusCode(status).end(Buffer.buffer(Json.bytes(body)));
+    }
+
+    private void answerClaim(HttpServerRequest request, String id, JsonNode claim) {
+        long run = claim.get("run").asLong();
+        boolean logs = logsClaims;
+        boolean wins = !logs
+                || claimedRuns.computeIfAbsent(id + " " + claim.get("site").asText(), first -> run) == run;
+        int status = wins ? claimsAnswer : 402;
+        Object body =
+                status == 200 ? new Allowances.Grant(margin, 0, !logs) : Map.of("detail", "The cluster says " + status);
         request.response().setStatusCode(status).end(Buffer.buffer(Json.bytes(body)));
     }
 

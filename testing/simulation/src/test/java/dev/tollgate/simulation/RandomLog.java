@@ -10,6 +10,7 @@ import dev.tollgate.ledger.ProvenDate;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
+import dev.tollgate.ledger.Transfer;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.BillingPeriod;
@@ -173,6 +174,11 @@ final class RandomLog {
 
     private Entry aboutALease(LedgerView books) {
         String id = queries.isEmpty() ? absentId : pick(queries).id();
+        if (books.estate().has(Capability.CLAIMED_ALLOWANCES) && oneIn(6)) {
+            return new Entry.ClaimAllowance(
+                    id,
+                    new Transfer.Claim(pick(SITES), random.nextLong(), random.nextDouble(), random.nextInt(2_000_000)));
+        }
         return switch (random.nextInt(10)) {
             case 0 -> new Entry.Pin(id, books.clockMs() + random.nextInt(9000));
             case 1, 2 -> new Entry.Resume(id, pick(HOLDERS.subList(0, 3)));

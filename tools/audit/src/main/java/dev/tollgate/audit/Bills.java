@@ -1,26 +1,24 @@
 package dev.tollgate.audit;
 
 import dev.tollgate.model.BillingPeriod;
-import dev.tollgate.model.Event;
 import dev.tollgate.model.TenantLimit;
+import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
-/** Adds up the planned bills of every cell's admissions, a fenced cell's too, by the budget and the date that they had. */
+/** Adds up the bills of every cell's admissions and relays' claims, a fenced cell's too, by the budget and the date that they had. */
 final class Bills {
     private record Account(String budget, long period) {}
 
     /** In millionths of a dollar. */
     private final Map<Account, Long> spent = new LinkedHashMap<>();
 
-    void add(TenantLimit tenant, Event.Admit admit) {
+    void add(TenantLimit tenant, Instant time, double usd) {
         for (BillingPeriod period : BillingPeriod.values()) {
             if (period.capOf(tenant) != null) {
                 spent.merge(
-                        new Account(
-                                period.budgetName(tenant.name()),
-                                period.at(admit.time().toEpochMilli())),
-                        Math.round(admit.billedUsd() * 1e6),
+                        new Account(period.budgetName(tenant.name()), period.at(time.toEpochMilli())),
+                        Math.round(usd * 1e6),
                         Long::sum);
             }
         }

@@ -133,6 +133,41 @@ class TenantsTest {
         assertThat(story.violations()).hasSize(violations);
     }
 
+    /** The query's planned bill is $0.02. */
+    @ParameterizedTest
+    @CsvSource({
+        "0.005, 1, 1, 1, ",
+        "0.005, 0.024, 1, 1, was admitted on usd-day",
+        "0.005, 1, 0.024, 1, claims a margin above",
+        "0.001, 1, 1, 2, second allowance"
+    })
+    void aRelaysClaimCountsOnceTowardBudgetsAndCaps(double usd, double budget, double cap, int claims, String violation)
+            throws IOException {
+        limit(TenantLimit.named("default").maxDailyUsd(budget).build());
+        story.admit("east", Fixtures.query("q@a", "a", 0).withMaxUsd(cap), "b");
+        for (int claim = 0; claim < claims; claim++) {
+            story.event("east", seq -> new Event.Claim(seq, Story.ANY_TIME, "q@a", "b", 1, usd));
+        }
+
+        assertThat(story.violations())
+                .hasSize(violation == null ? 0 : 1)
+                .allSatisfy(found -> assertThat(found).asString().contains(violation));
+    }
+
+    @Test
+    void aClaimedQueryPaysForNoReplacement() throws IOException {
+        story.admit("east", Fixtures.query("old@a", "a", 0), "b");
+        story.event("east", seq -> new Event.Claim(seq, Story.ANY_TIME, "old@a", "b", 0, 0));
+        story.release("old@a", Lease.State.COMPLETED);
+        Query next = Fixtures.query("new@a", "a", 0).withReplaces("old@a");
+        story.event(
+                "east",
+                seq -> new Event.Admit(
+                        seq, Story.ANY_TIME, next.id(), next, Fixtures.admission(next, "b"), 0.02, null, null));
+
+        assertThat(story.violations()).singleElement().asString().contains("is excused more of its bill");
+    }
+
     @Test
     void othersLeaveATenantItsGuaranteedCores() throws IOException {
         limit(new TenantLimit("dashboard", null, null, null, null, null, null, null, null, Map.of("a", 4.0)));

@@ -125,6 +125,8 @@ public final class RestoredIds {
     private static Answer answer(Request request, Decided decided) {
         if (request instanceof Request.Submit submit) {
             return QueryHandler.answer(submit.query(), decided.query(), decided.record());
+        } else if (request instanceof Request.ClaimAllowance) {
+            return new Answer.NotAllowed(false);
         }
         return request instanceof Request.Renew || request instanceof Request.Resume
                 ? new Answer.Conflict(decided.record())

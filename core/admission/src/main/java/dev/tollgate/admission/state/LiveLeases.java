@@ -30,6 +30,7 @@ public final class LiveLeases {
     /** With the digests of all the earlier holders that it keeps. */
     private static final long RESUMPTION_BYTES = 1000;
 
+    private static final long BYTES_PER_ALLOWANCE = 100;
     private static final long BYTES_PER_CLAIM = Integer.BYTES + Long.BYTES;
     private static final int LISTS_OF_CLAIMS_PER_LEASE = 2;
     private static final int LISTS_OF_CLAIMS_PER_LINE = 6;
@@ -155,7 +156,10 @@ public final class LiveLeases {
     private long textsAndClaimsOf(ReplacedLease old) {
         HeldLease lease = old.lease();
         Transfer.Line line = lease.transfer() == null ? null : lease.transfer().line();
+        List<Transfer.Claim> allowances =
+                lease.transfer() == null ? null : lease.transfer().claims();
         return Footprint.of(lease.id())
+                + (allowances == null ? 0 : BYTES_PER_ALLOWANCE * allowances.size())
                 + Footprint.of(line == null ? null : line.sites())
                 + Footprint.of(lease.run() == null ? null : lease.run().tenant())
                 + Footprint.of(

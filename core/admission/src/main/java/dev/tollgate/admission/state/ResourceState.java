@@ -189,7 +189,11 @@ public final class ResourceState implements Cloneable {
 
     /** Whether a booking can have that much at once. */
     public boolean canEarmark(long amount) {
-        return amount <= usable() - reserved - earmarked;
+        return amount <= earmarkable();
+    }
+
+    public long earmarkable() {
+        return usable() - reserved - earmarked;
     }
 
     /** The most that the cell could come to hold, if every idle loan came back. */

@@ -138,6 +138,20 @@ class MeterTest {
     }
 
     @Test
+    void aRelaysClaimAddsMoneyAndNoPlannedGigabytes() {
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> (Event.Admit) HISTORY.get(1));
+        HISTORY.subList(0, 2).forEach(meter::add);
+        Account.Key red = Account.Key.of(Grouping.TENANT, "red", null);
+        UsageRow before = meter.accounts().get(red).since(new Account(), red, 0, hour(3).toEpochMilli());
+
+        meter.add(new Event.Claim(3, hour(2), "q1", "b", 1, 0.25));
+
+        UsageRow after = meter.accounts().get(red).since(new Account(), red, 0, hour(3).toEpochMilli());
+        assertThat(after.usd()).isCloseTo(before.usd() + 0.25, within(1e-9));
+        assertThat(after.gb()).isEqualTo(before.gb());
+    }
+
+    @Test
     void figuresThatAreReportedAfterTheReleaseCount() {
         MemoryHistory history = new MemoryHistory();
         HISTORY.subList(0, 2).forEach(history::append);

@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
-import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in every route through it. It fetches from the stop before, and serves the stop after. */
@@ -57,11 +56,10 @@ public final class Forwarder {
     private final Neighbours neighbours;
     private final Closures closures;
     private final @Nullable SharedLinks links;
-    private final ToDoubleFunction<LineQuestion> lines;
 
     /** A worker's, which holds each flow to the rate in its route. */
     public Forwarder(Vertx vertx, @Nullable Tls tls, Supplier<NodeConfig> config, Origin origin, Limits limits) {
-        this(vertx, tls, config, origin, limits, null, question -> 0);
+        this(vertx, tls, config, origin, limits, null);
     }
 
     /** With {@code links}, the rate in a route is a floor, and the rest of each link is shared out. */
@@ -71,9 +69,7 @@ public final class Forwarder {
             Supplier<NodeConfig> config,
             Origin origin,
             Limits limits,
-            @Nullable SharedLinks links,
-            ToDoubleFunction<LineQuestion> lines) {
-        this.lines = lines;
+            @Nullable SharedLinks links) {
         this.links = links;
         this.vertx = vertx;
         this.tls = tls;
@@ -107,13 +103,7 @@ public final class Forwarder {
             if (links != null && report != null) {
                 links.hear(report);
             }
-            LineQuestion question = LineQuestion.of(request);
-            if (question != null) {
-                ask(question)
-                        .onComplete(
-                                usd -> LineQuestion.answer(request.response(), usd),
-                                fault -> ReadRefusal.send(fault, request.response()));
-            } else if (request.method().equals(HttpMethod.OPTIONS)) {
+            if (request.method().equals(HttpMethod.OPTIONS)) {
                 if (report == null) {
                     closures.tell(request.response());
                 }
@@ -124,12 +114,6 @@ public final class Forwarder {
         } catch (ReadRefusal refusal) {
             ReadRefusal.send(refusal, request.response());
         }
-    }
-
-    public Future<Double> ask(LineQuestion question) {
-        return question.way().isEmpty()
-                ? Future.succeededFuture(lines.applyAsDouble(question))
-                : question.passOn(neighbours);
     }
 
     private void forward(HttpServerRequest request, ReadRoute route) {

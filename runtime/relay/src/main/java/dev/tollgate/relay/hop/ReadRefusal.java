@@ -32,7 +32,7 @@ public final class ReadRefusal extends RuntimeException {
     }
 
     /** Any other fault is one of a link or a disk on the way. */
-    static int statusOf(Throwable fault) {
+    public static int statusOf(Throwable fault) {
         return fault instanceof ReadRefusal refusal ? refusal.status : 502;
     }
 

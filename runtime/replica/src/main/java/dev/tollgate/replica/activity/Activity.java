@@ -158,6 +158,11 @@ public final class Activity implements History {
             day.accrue(nowMs);
             day.admitted(nowMs, admit.billedUsd());
             hold(query);
+        } else if (event instanceof Event.Claim claim) {
+            Running query = running.find(claim.id());
+            if (query != null) {
+                dayOf(query).billed(nowMs, claim.usd());
+            }
         } else if (event instanceof Event.Release release) {
             Running query = running.remove(release.id());
             if (query != null) {

@@ -89,6 +89,10 @@ final class TenantDay {
         slot.usd += usd;
     }
 
+    void billed(long nowMs, double usd) {
+        slotAt(nowMs).usd += usd;
+    }
+
     void refused(long nowMs, String reason, long seq) {
         Slot slot = slotAt(nowMs);
         if (!(slot.refusals instanceof TreeMap)) {

@@ -13,6 +13,8 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Allowances;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
@@ -39,6 +41,21 @@ final class QueryEndpoints {
         Resumption {
             if (holder == null || !holder.matches("[!-~]{1,64}")) {
                 throw new InvalidInputException("holder", "must be a new name of 1 to 64 printable ASCII characters.");
+            }
+        }
+    }
+
+    /** The body of a relay's claim. */
+    record Claim(String site, Long run, Double scale) {
+        Claim {
+            if (site == null || site.length() > 200) {
+                throw new InvalidInputException("site", "must be the name of the relay's site.");
+            }
+            if (run == null) {
+                throw new InvalidInputException("run", "is missing. Give a random number, and the same in a repeat.");
+            }
+            if (scale == null || !(scale >= 1 && scale <= 1e12)) {
+                throw new InvalidInputException("scale", "must be from 1 to 1e12. Give 1 on real links.");
             }
         }
     }
@@ -71,6 +88,7 @@ final class QueryEndpoints {
                 endpoint("POST", "/v1/queries/{id}/speed", exchange -> runBare(exchange, SPEED)),
                 endpoint("GET", "/v1/queries/{id}/speed", this::showSpeed),
                 endpoint("POST", "/v1/queries/{id}/resume", this::resume),
+                endpoint("POST", "/v1/queries/{id}/allowance", this::claimAllowance),
                 endpoint("POST", "/v1/queries/{id}/complete", this::complete),
                 endpoint("POST", "/v1/queries/{id}/cancel", this::cancel),
                 endpoint("POST", "/v1/quote", this::quote),
@@ -216,6 +234,19 @@ final class QueryEndpoints {
         String holder = Json.parse(exchange.body(), Resumption.class).holder();
         Deadline deadline = exchange.deadline();
         askHome(id, new Request.Resume(id, holder, deadline.remainingMs()), deadline, exchange::respond);
+    }
+
+    /** A relay has no token of its own, so it sends its reader's. A holder that claims by itself only shuts its own relay out. */
+    private void claimAllowance(HttpExchange exchange) {
+        String id = QueryId.check(exchange.variable());
+        exchange.caller().checkOwns(id);
+        Claim claim = Json.parse(exchange.body(), Claim.class);
+        if (cluster.estate().has(Capability.CLAIMED_ALLOWANCES)) {
+            Request request = new Request.ClaimAllowance(id, claim.site(), claim.run(), claim.scale());
+            askHome(id, request, exchange.deadline(), exchange::respond);
+        } else {
+            exchange.respond(Response.ok(Allowances.Grant.PROVISIONAL));
+        }
     }
 
     private void quote(HttpExchange exchange) {

@@ -84,6 +84,15 @@ record Response(int status, Object body, int pauseS) {
             return new Response(202, new Pending(pending.id(), "pending"));
         } else if (answer instanceof Answer.Quoted quoted) {
             return ok(quoted.decision());
+        } else if (answer instanceof Answer.Allowed allowed) {
+            return ok(allowed.grant());
+        } else if (answer instanceof Answer.NotAllowed refused) {
+            return refused.held()
+                    ? problem(
+                            402,
+                            "",
+                            "This site's allowance went to another relay, or to this one before it restarted. Submit a new query, or one that replaces this.")
+                    : problem(409, "id", "holds no lease.");
         } else if (answer instanceof Answer.Synced synced) {
             return ok(new Amended(synced.charter().version(), synced.fencedCells(), List.of()));
         } else if (answer instanceof Answer.Unknown) {

@@ -3,7 +3,6 @@ package dev.tollgate.simulation.invariants;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.BillingPeriod;
-import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,21 +22,21 @@ public final class BudgetsHoldByTrueTime implements Invariant {
 
     private final Capacities capacities;
     private final Dates dates;
+    private final Bills bills;
     private final Map<Budget, Long> spent = new HashMap<>();
 
-    BudgetsHoldByTrueTime(Capacities capacities, Dates dates) {
+    BudgetsHoldByTrueTime(Capacities capacities, Bills bills, Dates dates) {
         this.capacities = capacities;
         this.dates = dates;
+        this.bills = bills;
         capacities.onNewQuota(name -> spent.keySet().removeIf(budget -> budget.name.equals(name)));
     }
 
     @Override
     public void recorded(int cell, Event event) {
-        if (event instanceof Event.Admit admit) {
-            Estate estate = capacities.estateOf(cell);
-            long slackMs = dates.provenIn(cell) == null ? SLACK_BEFORE_THE_UPGRADE_MS : SLACK_MS;
-            Holdings.billsOf(admit, estate.charter()).forEach((name, bill) -> spend(admit.id(), name, bill, slackMs));
-        }
+        Bills.Bill bill = bills.of(cell, event);
+        long slackMs = dates.provenIn(cell) == null ? SLACK_BEFORE_THE_UPGRADE_MS : SLACK_MS;
+        bill.byBudget().forEach((budget, amount) -> spend(bill.name(), budget, amount, slackMs));
     }
 
     private void spend(String id, String name, long bill, long slackMs) {

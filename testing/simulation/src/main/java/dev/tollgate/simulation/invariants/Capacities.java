@@ -63,8 +63,9 @@ final class Capacities implements Invariant.Bookkeeper {
     @Override
     public void proposed(LeaderProcess leader, Batch batch) {
         for (Entry entry : batch.entries()) {
-            if (entry instanceof Entry.Admit admit) {
-                plannedUnder.merge(admit.query().id(), versionTold.getOrDefault(leader, 0L), Math::min);
+            String bill = Bills.nameOf(entry);
+            if (bill != null) {
+                plannedUnder.merge(bill, versionTold.getOrDefault(leader, 0L), Math::min);
             }
         }
     }

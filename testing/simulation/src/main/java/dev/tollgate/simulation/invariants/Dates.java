@@ -13,7 +13,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The dates that leaders put on their batches, the bounds that they logged, and the true dates of their admissions. */
+/** The dates that leaders put on their batches, the bounds that they logged, and the true dates of their {@link Bills}. */
 final class Dates implements Invariant.Bookkeeper {
     private record Place(int cell, long epoch, long seq) {}
 
@@ -68,8 +68,9 @@ final class Dates implements Invariant.Bookkeeper {
     public void proposed(LeaderProcess leader, Batch batch) {
         uncommitted.put(new Place(leader.cell(), batch.epoch(), batch.seq()), batch);
         for (Entry entry : batch.entries()) {
-            if (entry instanceof Entry.Admit admit) {
-                admissions.put(admit.query().id(), new Proposal(batch.timeMs(), world.wallMs()));
+            String bill = Bills.nameOf(entry);
+            if (bill != null) {
+                admissions.put(bill, new Proposal(batch.timeMs(), world.wallMs()));
             }
         }
     }

@@ -34,7 +34,7 @@ public final class ReleasedOnce implements Invariant {
     private record Pools(int site) {}
 
     /**
-     * One admission's bill on one budget.
+     * One admission's or claim's bill on one budget.
      *
      * @param latestMs the ledger may count it until then. That is the least of the latest dates that were proven since.
      *     Before any was, it is the highest date on a batch, since that may have gone back over midnight.
@@ -57,18 +57,30 @@ public final class ReleasedOnce implements Invariant {
 
     private final Capacities capacities;
     private final Dates dates;
+    private final Bills bills;
     private final Lines lines;
     private final Map<Integer, Books> byCell = new HashMap<>();
 
-    ReleasedOnce(Capacities capacities, Dates dates, Lines lines) {
+    ReleasedOnce(Capacities capacities, Bills bills, Dates dates, Lines lines) {
         this.lines = lines;
         this.capacities = capacities;
         this.dates = dates;
+        this.bills = bills;
     }
 
     @Override
     public void recorded(int cell, Event event) {
         Books books = byCell.computeIfAbsent(cell, first -> new Books());
+        Bills.Bill bill = bills.of(cell, event);
+        bill.byBudget()
+                .forEach((budget, amount) -> books.bills.add(new Bill(
+                        capacities.estateOf(cell).resourceIndex(budget),
+                        requireNonNull(BillingPeriod.of(budget)),
+                        amount,
+                        dates.msOf(bill.name()),
+                        capacities.estateOf(cell).has(Capability.PROVEN_DAYS)
+                                ? DateBounds.UNKNOWN.latestMs()
+                                : books.highestDateMs)));
         if (event instanceof Event.Admit admit) {
             Estate estate = capacities.estateOf(cell);
             Held held = held(admit, estate);
@@ -78,13 +90,6 @@ public final class ReleasedOnce implements Invariant {
             }
             books.live.put(admit.id(), held);
             add(books.reserved, held, 1);
-            Holdings.billsOf(admit, estate.charter())
-                    .forEach((budget, amount) -> books.bills.add(new Bill(
-                            estate.resourceIndex(budget),
-                            requireNonNull(BillingPeriod.of(budget)),
-                            amount,
-                            dates.msOf(admit.id()),
-                            estate.has(Capability.PROVEN_DAYS) ? DateBounds.UNKNOWN.latestMs() : books.highestDateMs)));
             if (old != null) {
                 List<Held> room = lines.roomOf(requireNonNull(admit.query().replaces())).stream()
                         .map(books.ended::get)

@@ -36,12 +36,14 @@ public final class TenantPromisesKept implements Invariant {
     private final Capacities capacities;
     private final Holders holders;
     private final Dates dates;
+    private final Bills bills;
     private final Map<Budget, Long> spent = new HashMap<>();
 
-    TenantPromisesKept(Capacities capacities, Holders holders, Dates dates) {
+    TenantPromisesKept(Capacities capacities, Bills bills, Holders holders, Dates dates) {
         this.capacities = capacities;
         this.holders = holders;
         this.dates = dates;
+        this.bills = bills;
         capacities.onNewQuota(name -> spent.keySet().removeIf(budget -> budget.name.equals(name)));
     }
 
@@ -58,8 +60,9 @@ public final class TenantPromisesKept implements Invariant {
                     check(admit, "max_query_usd", admit.decision().placement().usd(), tenant.maxQueryUsd());
                 }
             });
-            Holdings.billsOf(admit, config).forEach((budget, bill) -> spend(admit.id(), budget, bill));
         }
+        Bills.Bill bill = bills.of(cell, event);
+        bill.byBudget().forEach((budget, amount) -> spend(bill.name(), budget, amount));
     }
 
     @Override

@@ -1,0 +1,219 @@
+package dev.tollgate.admission.requests;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Parts;
+import dev.tollgate.admission.state.Proposals;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.admission.state.ResourceStates;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Decisions;
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Outcome;
+import dev.tollgate.ledger.Snapshot.HeldLease;
+import dev.tollgate.ledger.TenantClaims;
+import dev.tollgate.ledger.Transfer;
+import dev.tollgate.model.Allowances;
+import dev.tollgate.model.Capability;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Query;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers a relay that claims its site's allowance. The declared bytes are paid already, so money never refuses a claim: it
+ * only decides how much of the margin is won. That money is booked like an admission's, on a loan if another cell owns the budget.
+ */
+public final class AllowanceClaims {
+    /** After that, a claim takes what the cell holds. */
+    private static final long LONGEST_WAIT_FOR_A_LOAN = 1500 * Timeline.MILLISECOND;
+
+    private static final Answer OVERTAKEN = new Answer.Overloaded("The topology or the lease has just changed.");
+
+    private record Key(String id, String site) {}
+
+    private record Caller(long run, Consumer<Answer> reply) {}
+
+    /** A relay asks a second node if the first is slow. Both wait here, or the second would win only what the first has left. */
+    private static final class Pending {
+        final List<Caller> callers = new ArrayList<>(1);
+        final Estate estate;
+        final Allowances allowances;
+        final List<ResourceState> budgets;
+        final long loansDueAt;
+        long microUsd;
+
+        Pending(Estate estate, Allowances allowances, List<ResourceState> budgets, long loansDueAt) {
+            this.estate = estate;
+            this.allowances = allowances;
+            this.budgets = budgets;
+            this.loansDueAt = loansDueAt;
+        }
+
+        long affordable(ToLongFunction<ResourceState> room) {
+            return budgets.stream()
+                    .mapToLong(budget -> budget.reachable() ? Math.max(0, room.applyAsLong(budget)) : 0)
+                    .reduce(microUsd, Math::min);
+        }
+    }
+
+    private final LeaderContext context;
+    private final ResourceStates states;
+    private final Decisions decisions;
+    private final EndedPins endedPins;
+    private final Map<Key, Pending> pending = new LinkedHashMap<>();
+    private final Map<Key, Pending> unproposed = new LinkedHashMap<>();
+
+    /** Of the pending claims, since a query's sites share its caps. */
+    private final Map<String, Long> microUsdById = new HashMap<>();
+
+    public AllowanceClaims(LeaderContext context, Decisions decisions, EndedPins endedPins) {
+        this.context = context;
+        this.decisions = decisions;
+        this.endedPins = endedPins;
+        states = context.states();
+    }
+
+    public void register(Parts parts) {
+        parts.serve(Request.ClaimAllowance.class, this::claim);
+        parts.at(Parts.Moment.RESIGNATION, () -> {
+            pending.values().forEach(claim -> claim.callers.forEach(caller -> caller.reply.accept(Answer.RESIGNED)));
+            pending.clear();
+            unproposed.clear();
+        });
+    }
+
+    private void claim(Request.ClaimAllowance request, Consumer<Answer> reply) {
+        if (!states.estate().has(Capability.CLAIMED_ALLOWANCES)) {
+            reply.accept(OVERTAKEN);
+            return;
+        }
+        Key key = new Key(request.id(), request.site());
+        Caller caller = new Caller(request.run(), reply);
+        Pending claim = pending.computeIfAbsent(key, absent -> book(request));
+        if (claim != null) {
+            claim.callers.add(caller);
+            return;
+        }
+        Answer unclaimed =
+                context.leases().find(key.id) == null ? OVERTAKEN : new Answer.Allowed(Allowances.Grant.FREE);
+        context.proposals().add(new Entry.Read(key.id), new Proposals.Listener() {
+            @Override
+            public void applied(Outcome outcome) {
+                answer(key, caller, outcome, unclaimed);
+            }
+
+            @Override
+            public void abandoned() {
+                reply.accept(Answer.RESIGNED);
+            }
+        });
+    }
+
+    /** Null if there is nothing to log: no lease is held, the site has been claimed, or its routes are free. */
+    private @Nullable Pending book(Request.ClaimAllowance request) {
+        Transfer transfer = transferOf(request.id());
+        if (transfer == null || transfer.claimAt(request.site()) != null) {
+            return null;
+        }
+        Estate estate = states.estate();
+        Decided admitted = requireNonNull(decisions.find(request.id()));
+        Query query = requireNonNull(admitted.query());
+        Allowances allowances =
+                new Allowances(query, ((Decision.Admission) admitted.decision()).placement(), request.scale());
+        double wholeUsd = allowances.marginUsd(request.site(), 1, estate);
+        if (wholeUsd == 0) {
+            return null;
+        }
+        List<ResourceState> budgets = Arrays.stream(
+                        TenantClaims.ofBill(estate, estate.tenants().of(query.tenant()), 1)
+                                .resources())
+                .mapToObj(states::get)
+                .toList();
+        Pending claim = new Pending(estate, allowances, budgets, context.time().now() + LONGEST_WAIT_FOR_A_LOAN);
+        long underWay = microUsdById.getOrDefault(query.id(), 0L);
+        claim.microUsd = Math.min(
+                (long) Math.ceil(wholeUsd * 1e6), Math.max(0, transfer.leftUnderTheCaps(query, estate) - underWay));
+        claim.microUsd = claim.affordable(ResourceState::free);
+        for (ResourceState budget : budgets) {
+            budget.markBooked(context.time().now());
+            budget.addBooked(0, claim.microUsd);
+        }
+        count(query.id(), claim.microUsd);
+        unproposed.put(new Key(query.id(), request.site()), claim);
+        return claim;
+    }
+
+    /** Proposes those whose money the cell holds, or whose time is up. The sweep's timer bounds how late that is noticed. */
+    public void proposeSecured() {
+        for (var claims = unproposed.entrySet().iterator(); claims.hasNext(); ) {
+            var next = claims.next();
+            Pending claim = next.getValue();
+            if (claim.affordable(ResourceState::earmarkable) == claim.microUsd
+                    || context.time().now() >= claim.loansDueAt) {
+                propose(next.getKey(), claim);
+                claims.remove();
+            }
+        }
+    }
+
+    private void count(String id, long microUsd) {
+        microUsdById.compute(id, (same, sum) -> {
+            long total = (sum == null ? 0 : sum) + microUsd;
+            return total == 0 ? null : total;
+        });
+    }
+
+    private void propose(Key key, Pending claim) {
+        // Its prices and budgets are those of the topology that it was booked under.
+        boolean stale = states.estateAhead().charter().version()
+                != claim.estate.charter().version();
+        long microUsd = stale ? 0 : claim.affordable(ResourceState::earmarkable);
+        claim.budgets.forEach(budget -> budget.addBooked(microUsd, -claim.microUsd));
+        double margin = claim.allowances.marginFor(key.site, microUsd / 1e6, claim.estate);
+        Entry entry = stale
+                ? new Entry.Read(key.id)
+                : new Entry.ClaimAllowance(
+                        key.id, new Transfer.Claim(key.site, claim.callers.get(0).run, margin, microUsd));
+        context.proposals().add(entry, outcome -> {
+            pending.remove(key);
+            count(key.id, -claim.microUsd);
+            claim.budgets.forEach(budget -> budget.addBooked(-microUsd, 0));
+            claim.callers.forEach(caller -> answer(key, caller, outcome, OVERTAKEN));
+        });
+    }
+
+    private void answer(Key key, Caller caller, Outcome outcome, Answer unclaimed) {
+        Transfer transfer = transferOf(key.id);
+        Transfer.Claim won = transfer == null ? null : transfer.claimAt(key.site);
+        if (outcome instanceof Outcome.Refused) {
+            caller.reply.accept(OVERTAKEN);
+        } else if (!(outcome instanceof Outcome.Found found && found.record().held())) {
+            endedPins.whenUnpinned(key.id, () -> caller.reply.accept(new Answer.NotAllowed(false)));
+        } else if (won == null) {
+            caller.reply.accept(unclaimed);
+        } else {
+            caller.reply.accept(
+                    won.run() == caller.run
+                            ? new Answer.Allowed(new Allowances.Grant(won.margin(), won.microUsd() / 1e6, false))
+                            : new Answer.NotAllowed(true));
+        }
+    }
+
+    private @Nullable Transfer transferOf(String id) {
+        HeldLease lease = context.leases().find(id);
+        return lease == null ? null : lease.transfer();
+    }
+}

@@ -1,0 +1,66 @@
+package dev.tollgate.relay;
+
+import dev.tollgate.model.Allowances;
+import dev.tollgate.model.Placement;
+import dev.tollgate.relay.hop.ReadRefusal;
+import io.vertx.core.Future;
+import java.security.SecureRandom;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This relay's claim on one query's allowance. It lives exactly as long as the count of that query's bytes, so a relay that
+ * has lost the count claims under another name, and the ledger refuses it.
+ */
+final class Claim {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    /** The holder must not guess it, or it could claim under this name first, and at a smaller scale. */
+    private final long run = RANDOM.nextLong();
+
+    private volatile Allowances.@Nullable Grant grant;
+    private Future<?> asking = Future.succeededFuture();
+    private boolean hasCredit;
+
+    /** @param credited whether the query that it replaced paid some of its bill */
+    synchronized void isFor(Placement placement, boolean credited) {
+        hasCredit = credited;
+        if (placement.usd() == 0) {
+            grant = Allowances.Grant.FREE;
+        }
+    }
+
+    long bytesOf(Allowances.Limit limit) {
+        Allowances.Grant won = grant;
+        return won == null ? 0 : (long) limit.bytes(won.margin());
+    }
+
+    /** On a provisional grant, reads go on while it asks again, so the first read after an upgrade makes the real claim. */
+    synchronized Future<?> await(LongFunction<Future<Allowances.Grant>> cluster) {
+        Allowances.Grant won = grant;
+        if ((won == null || won.provisional()) && asking.isComplete()) {
+            asking = cluster.apply(run).map(this::take).recover(this::fail);
+        }
+        return won == null ? asking : Future.succeededFuture();
+    }
+
+    private synchronized Allowances.Grant take(Allowances.Grant won) {
+        if (won.provisional() && hasCredit) {
+            throw new ReadRefusal(
+                    ReadRefusal.BEYOND_ALLOWANCE,
+                    "Until the cluster's upgrade ends, it cannot tell what the query that this one replaced has read."
+                            + " Complete this one, and submit a query that replaces none.");
+        }
+        grant = won;
+        return won;
+    }
+
+    private <T> Future<T> fail(Throwable fault) {
+        if (fault instanceof ReadRefusal) {
+            grant = null;
+            return Future.failedFuture(fault);
+        }
+        return Future.failedFuture(
+                new ReadRefusal(503, "The cluster does not grant the allowance: " + fault.getMessage()));
+    }
+}

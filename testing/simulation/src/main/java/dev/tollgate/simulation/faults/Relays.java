@@ -1,0 +1,63 @@
+package dev.tollgate.simulation.faults;
+
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Placement;
+import dev.tollgate.replay.world.Watcher;
+import dev.tollgate.replay.world.World;
+import java.util.function.BooleanSupplier;
+
+/** Relays that claim most admitted queries' allowances. They repeat claims, and some restart and claim again. */
+final class Relays implements Watcher {
+    /** Other seeds have relays only after their faults, so those that once found a bug still run as they did. */
+    static final long FIRST_SEED = 1_900_000;
+
+    private static final long END_OF_SEEDS = 3_000_000;
+
+    private final World world;
+    private final FaultDice dice;
+    private final Calls calls;
+    private final BooleanSupplier running;
+    private long runs;
+
+    Relays(World world, FaultDice dice, Calls calls, BooleanSupplier running) {
+        this.world = world;
+        this.dice = dice;
+        this.calls = calls;
+        this.running = running;
+    }
+
+    static boolean areInTheFaultsOf(long seed) {
+        return seed >= FIRST_SEED && seed < END_OF_SEEDS;
+    }
+
+    @Override
+    public void recorded(int cell, Event event) {
+        if (event instanceof Event.Admit admit && running.getAsBoolean() && dice.chance(0.7)) {
+            for (Placement.Part part : admit.decision().placement().parts()) {
+                if (part.route().size() > 1 || part.resultRoute().size() > 1) {
+                    claim(
+                            cell,
+                            admit.id(),
+                            part.resultRoute()
+                                    .get(
+                                            part.route().size() > 1
+                                                    ? 0
+                                                    : part.resultRoute().size() - 1));
+                }
+            }
+        }
+    }
+
+    private void claim(int cell, String id, String site) {
+        Request claim = new Request.ClaimAllowance(id, site, ++runs, dice.chance(0.5) ? 1 : dice.scale(1, 1e6));
+        for (int copy = dice.between(1, 3); copy > 0; copy--) {
+            calls.plan(
+                    world.scheduler().now() + dice.span(0.001, 3),
+                    () -> world.ask(world.group(cell).siteOf(0), cell, claim, answer -> {}));
+        }
+        if (dice.chance(0.2)) {
+            claim(cell, id, site);
+        }
+    }
+}
