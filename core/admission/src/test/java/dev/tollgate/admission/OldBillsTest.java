@@ -24,7 +24,7 @@ class OldBillsTest {
             List.of(new TenantLimit("default", null, null, null, null, null, null, null, 10.0, Map.of())));
 
     @Test
-    void aQueryFromLevelOneShrinksWithNoNewBillAndIsNotDecidedUntilItCan() {
+    void aQueryFromLevelOneShrinksWithNoNewBill() {
         OneCell planner = new OneCell(TOPOLOGY, Policies.named(Policies.DEFAULT));
         planner.submit(1, billed("old", 8), 100);
         planner.runUntil(3);
@@ -37,11 +37,6 @@ class OldBillsTest {
 
         cell.submit(2, billed("new", 4).withReplaces("old"), 100);
         cell.runUntil(4);
-        assertThat(cell.results.get("new").outcome()).isEqualTo("Unavailable");
-
-        cell.leader.request(new Request.RaiseFeatureLevel(FeatureLevel.FOUR), unheard -> {}, cell.now());
-        cell.submit(5, billed("new", 4).withReplaces("old"), 100);
-        cell.runUntil(7);
         assertThat(cell.results.get("new").outcome()).isEqualTo("admit");
     }
 

@@ -158,11 +158,9 @@ public final class AdminHandler {
         }
     }
 
-    /** Data from before the last release is opened only after a full stop. Nodes of the last release may still run. */
+    /** Gossip from before release 0.5.0 never gets here, so a cell that has this version can run the level. */
     private void raiseOldData() {
-        if (!states.estateAhead().hasLevel(FeatureLevel.OLDEST)
-                && peers.allSay(
-                        gossip -> gossip.status() != null && gossip.status().bounds() != null)) {
+        if (!states.estateAhead().hasLevel(FeatureLevel.OLDEST)) {
             raiseFeatureLevel(new Request.RaiseFeatureLevel(FeatureLevel.OLDEST), answer -> {});
         }
     }
