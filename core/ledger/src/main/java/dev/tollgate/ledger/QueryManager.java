@@ -122,7 +122,7 @@ final class QueryManager {
         }
         Query query = requireNonNull(leaseManager.decided(held).query());
         if (claim.microUsd() < 0 || claim.microUsd() > held.transfer.leftUnderTheCaps(query, accounts.estate())) {
-            return ABOVE_A_CAP;
+            return new Outcome.Refused("it would take the bill above a cap");
         }
         Claims bill = TenantClaims.ofBill(accounts.estate(), tenantOf(query), claim.microUsd());
         String obstacle = accounts.obstacle(bill, Claims.NONE);

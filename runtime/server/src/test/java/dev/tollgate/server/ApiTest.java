@@ -75,6 +75,28 @@ class ApiTest {
     }
 
     @Test
+    void aSitesAllowanceGoesToOneRunOfItsRelayAtAnyNode() {
+        String path = "/v1/queries/claimed@fra";
+        String claim = "{\"site\": \"iad\", \"run\": -9007199254740993, \"scale\": 1}";
+        assertThat(iad.post(path + "/allowance", claim).status()).isEqualTo(409);
+        assertThat(iad.put(path, query("").replace("60,", "60, \"compute_sites\": [\"iad\"], \"max_wait_s\": 20,"))
+                        .at("/decision"))
+                .isEqualTo("admit");
+
+        Reply won = iad.post(path + "/allowance", claim);
+
+        assertThat(won.json().get("usd").asDouble()).isEqualTo(0.002503);
+        assertThat(eu.post(path + "/allowance", claim).json()).isEqualTo(won.json());
+        assertThat(fra.post(path + "/allowance", claim.replace("993", "992")).status())
+                .isEqualTo(402);
+        assertThat(fra.post(path + "/allowance", claim.replace(": 1}", ": 0}")).at("/field"))
+                .isEqualTo("scale");
+        assertThat(fra.post(path + "/allowance", "{}").status()).isEqualTo(400);
+        fra.post(path + "/complete", "");
+        assertThat(iad.post(path + "/allowance", claim).status()).isEqualTo(409);
+    }
+
+    @Test
     void aQueryThatWaitsIsPendingUntilItIsCancelled() {
         String large = query("")
                 .replace("4}", "70}")

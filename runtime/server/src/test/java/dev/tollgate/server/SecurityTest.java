@@ -80,6 +80,8 @@ class SecurityTest {
             assertThat(tenant.post("/v1/quote", query(id)).status()).isEqualTo(403);
             assertThat(tenant.get("/v1/queries/" + id + "/speed").status()).isEqualTo(403);
             assertThat(tenant.post("/v1/queries/" + id + "/speed", "").status()).isEqualTo(403);
+            assertThat(tenant.post("/v1/queries/" + id + "/allowance", "{}").status())
+                    .isEqualTo(403);
             assertThat(tenant.batch(op("speed", id)).statuses()).containsOnly(403);
             assertThat(tenant.batch(op("get", id), op("renew", id), op("complete", id), op("cancel", id))
                             .statuses())

@@ -65,8 +65,10 @@ class RelayMoneyIT {
 
     @AfterAll
     static void stop() throws Exception {
-        try (LocalCluster running = cluster) {
+        try {
             Launch.onCluster(folder, "audit").expect(0);
+        } finally {
+            cluster.close();
         }
     }
 
@@ -132,7 +134,11 @@ class RelayMoneyIT {
     /** Whether it is admitted. */
     private static boolean submit(String id, String replaces, String inputs) throws Exception {
         String query = """
-                {"id": "%s", %s "duration_s": 3600, "lease_s": 300, "value": 100, "compute_sites": ["b", "c"], "inputs": [%s]}""".formatted(id, replaces == null ? "" : "\"replaces\": \"" + replaces + "\",", inputs);
+                {"id": "%s", "tenant": "%s", %s "duration_s": 3600, "lease_s": 300, "value": 100, "compute_sites": ["b", "c"], "inputs": [%s]}""".formatted(
+                        id,
+                        id.substring(0, id.indexOf(':')),
+                        replaces == null ? "" : "\"replaces\": \"" + replaces + "\",",
+                        inputs);
         HttpResponse<byte[]> response = send(HttpRequest.newBuilder(url("a-agent-1", "queries/" + id))
                 .PUT(HttpRequest.BodyPublishers.ofString(query))
                 .header("Content-Type", "application/json"));
@@ -149,9 +155,13 @@ class RelayMoneyIT {
     }
 
     private static double billedUsd(String tenant) throws Exception {
-        byte[] usage = send(HttpRequest.newBuilder(url("a-agent-1", "usage?tenant=" + tenant)))
-                .body();
-        return Json.parseReply(usage, JsonNode.class).at("/rows/0/usd").asDouble();
+        byte[] usage = send(HttpRequest.newBuilder(url("a-agent-1", "usage"))).body();
+        return Json.parseReply(usage, JsonNode.class)
+                .get("rows")
+                .valueStream()
+                .filter(row -> row.path("tenant").asText().equals(tenant))
+                .mapToDouble(row -> row.get("usd").asDouble())
+                .sum();
     }
 
     /** As any client does, it repeats a request that a relay's dead connection or a busy node has failed. */

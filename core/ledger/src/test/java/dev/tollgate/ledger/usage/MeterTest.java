@@ -144,7 +144,7 @@ class MeterTest {
         Account.Key red = Account.Key.of(Grouping.TENANT, "red", null);
         UsageRow before = meter.accounts().get(red).since(new Account(), red, 0, hour(3).toEpochMilli());
 
-        meter.add(new Event.Claim(3, hour(2), "q1", "b", 1, 0.25));
+        meter.add(new Event.Claim(3, hour(2), "q1", "c", 1, 0.25));
 
         UsageRow after = meter.accounts().get(red).since(new Account(), red, 0, hour(3).toEpochMilli());
         assertThat(after.usd()).isCloseTo(before.usd() + 0.25, within(1e-9));
