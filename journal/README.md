@@ -95,6 +95,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Spark's shadow mode](spark-shadow.md)
 - [Three refusals in place of three guesses in Spark](spark-refusals.md)
 - [Broken reads](relay-broken-reads.md)
+- [A relay claims its allowance in the ledger](claimed-allowances.md)
 - [How copies of a file are compared](comparing-copies.md)
 - [Reading a far site's files in two round trips](remote-reads.md)
 - [Sharing out a link](spare-links.md)

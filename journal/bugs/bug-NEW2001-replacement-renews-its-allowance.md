@@ -15,3 +15,5 @@ A relay prices each read by its query's bill and links, and holds the whole line
 **Cost.** The lease and its stored form have one more field. A replacement after a 402 must declare what was read on spare, as well as the rest.
 
 **Tests.** `PermitsTest`, and `ResizeTest.aReplacementsLeaseSaysWhatItsLineWasBilled`.
+
+**Later.** [Claims in the ledger](../claimed-allowances.md) replaced this fix, and `RelayMoneyIT` its tests of relays.

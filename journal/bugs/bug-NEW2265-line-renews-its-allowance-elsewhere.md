@@ -19,3 +19,5 @@ Counting what was charged, and not what was delivered, would refuse a query that
 **Test.** `MovedLineTest`, on real relays. It replaces the expected failure in `PermitsTest`, whose two sites could not talk. What is left is [NEW2320](bug-NEW2320-lost-relay-forgets-a-line.md).
 
 **Run** on real processes, in a star whose tips have no links between them. Before, a query read its 10 MB at each of three tips for one bill. Now the second and third get 402, and a replacement that pays again reads.
+
+**Later.** [Claims in the ledger](../claimed-allowances.md) replaced this fix, and `RelayMoneyIT` its tests of relays.

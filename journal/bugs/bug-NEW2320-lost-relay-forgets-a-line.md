@@ -1,6 +1,6 @@
 # NEW2320. What a line has read at a lost relay is not counted
 
-Status: open
+Status: fixed
 
 A model found it as what the fix of [NEW2265](bug-NEW2265-line-renews-its-allowance-elsewhere.md) leaves.
 
@@ -14,4 +14,6 @@ A relay also forgets a line once 20,000 other queries have ended there.
 A neighbour could answer for a lost relay, but not from its own counts. What it has sent includes bytes that were lost or whose reader left, so honest reads would be refused. What it hears was passed on misses the end of each read, and all of a small one.
 So each relay would have to tell its neighbours its figure, for every query with a bill, and a moved query would ask all of them. That was not built. It would still fail when they are lost too.
 
-**Expected failure.** `MovedLineTest.whatALineReadAtALostRelayStillCounts`.
+**Fix.** A relay [claims its site's allowance in the ledger](../claimed-allowances.md), and a claimed query gives its replacement no credit. No relay asks another any more. The moved query is not refused at its relay, as the expected failure had it: it has paid again.
+
+**Tests.** `RelayMoneyIT.aQueryThatIsMovedFromALostRelayPaysAgain`, and `AllowanceClaimsTest`.

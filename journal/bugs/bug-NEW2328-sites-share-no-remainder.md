@@ -1,6 +1,6 @@
 # NEW2328. Each site of one replacement may spend all that its line has left
 
-Status: open
+Status: fixed
 
 A model found it as what the fix of [NEW2265](bug-NEW2265-line-renews-its-allowance-elsewhere.md) leaves.
 
@@ -16,4 +16,6 @@ The relays would have to tell each other bytes for each link, or take the links'
 
 NEW2265's fix adds up such figures too, for a line's earlier queries. No refusal from that has been shown.
 
-**Expected failure.** `PermitsTest.theSitesOfOneReplacementShareWhatItsLineHasLeft`.
+**Fix.** Each relay [claims its site's allowance in the ledger](../claimed-allowances.md), and a claimed query gives its replacement no credit. So there is no remainder to share, and relays use no prices.
+
+**Tests.** `RelayMoneyIT.aReplacementAtSeveralSitesPaysForEach`, and `AllowanceClaimsTest.aQuerysSitesShareWhatItsMaxUsdLeaves`.
