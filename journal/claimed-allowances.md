@@ -1,0 +1,68 @@
+# A relay claims its allowance in the ledger
+
+## The problem
+
+The ledger billed what a query declared. What it really moved was a sum in the memory of relays, which asked each other for it and priced it themselves. Four bugs came of that.
+`RelayMoneyIT` shows each on real processes, where a MB costs $1:
+
+| bug | what the client does | before | now |
+| --- | --- | --- | --- |
+| [KV2](bugs/bug-KV2-slack-passes-any-budget.md) | Sixteen queries declare 1 kB each, on a budget of $1. | They read 4 MB. | They read 0.75 MB, and are billed $1. |
+| [KN45](bugs/bug-KN45-restart-renews-an-allowance.md) | It reads its 4 MB, and the route's relays restart. | It reads them again. | 402 |
+| [NEW2320](bugs/bug-NEW2320-lost-relay-forgets-a-line.md) | It reads 4 MB, is moved from a lost relay, and reads them again. | $4.00 for 8 MB | $10.52 |
+| [NEW2328](bugs/bug-NEW2328-sites-share-no-remainder.md) | It reads 8 MB, and its replacement 4 MB at each of two sites. | $10.00 for 16 MB | $25.79 |
+
+## The design
+
+Before its first byte over a link with a price, the reader's relay claims its site's allowance. The record bills the margin, and marks the lease.
+
+- **A claim has a name,** a random number that lives exactly as long as the relay's count of that query's bytes. A repeat under that name gets the logged answer from any leader. Any other name gets 402.
+  So a lost answer costs nothing, and a relay that has restarted, or has forgotten the query, gets no second allowance.
+- **Money never refuses a claim.** The declared bytes were paid at admission. The claim wins the share of the margin that `max_usd`, `max_query_usd` and every level's budgets can pay for. A query's sites take that in the order of their claims.
+- **The margin's price is the most that it can cost:** each link's limit at that link's price, or the site's limit on the dearest route, whichever is less. The leader works it out. Relays count only bytes, so two of them cannot disagree about a price.
+  The reader's relay now also counts each link for its own site, since a sender's limit is for all sites, and one of them could have spent a margin that another never claimed.
+- **It is booked like an admission's bill,** on a loan if another cell owns the budget. After 1.5 s without the loan, the claim takes what the cell holds.
+- **A claimed lease gives no credit.** The ledger checks that, so a replacement that was planned on credit and is overtaken by a claim is refused, and planned again.
+- **A relay claims with its reader's token.** Only one that may renew the query can claim, and it can spend only its own tenant's money. A holder that claims by itself wins nothing, since its relay is then refused. It cannot claim under the relay's name, which no answer or event shows.
+- **`placement.usd` is still the planned bill.** The event `claim` carries the rest, to usage, the activity page and the audit. No replay makes a claim, so none of their decisions changes.
+
+The interleavings are those of single records in one log, so there is no Spin model. The simulation's `AllowancesArePaid` and its three checks of budgets cover them, with relays that repeat and restart.
+
+### Two releases
+
+At level 4 no claim can be logged. A node of this release answers with a provisional grant, and one of 0.5.0 with 404. The relay then reads on, as it did before, and asks again with each read, so it claims once the level has risen.
+It no longer counts what a line has read, so it refuses a lease that has credit. A lease that was read only before the level rose can still give credit afterwards, once.
+
+A reader's relay of 0.5.0 does not claim at level 5, and relays do not hold the level back. It keeps its old checks, since leases still have `lease.line`, which the ledger must keep for level 4's digest anyway. A new relay answers its question about a line with nothing.
+
+## What lost
+
+All by argument.
+
+- **Logging spent bytes afterwards.** A crash loses the last of them.
+- **Billing the margin at admission.** It needs no new record, and would be the shortest. But the cell does not know which queries will use a relay, so Trino's and every replay's would pay a quarter more. It cures only KV2.
+- **Refusing a claim whose margin cannot be paid.** A query could then be admitted and billed, and read nothing.
+- **Claiming the margin only when it is needed.** Most bills would be a fifth lower. But a read would wait for the cell in the middle of a query, where it now goes on through an outage.
+- **A new claim for a restarted relay, billed again.** It would spare a 402, but bill the whole query a second time without asking. A new query declares only what is left.
+- **Refunding what was not read.** It would rest on a count that a crash loses, and nothing else is refunded.
+- **Senders that refuse a route with no claim,** to shut out relays of 0.5.0. Reads would fail in the middle of a rolling upgrade, and two old relays would still serve each other.
+
+## What it costs
+
+- A query that reads over a priced link is billed a quarter more, and 256 KiB for each site, whether it reads that or not. Its first read at each site waits for a commit.
+- A restart of the reader's relay fails its queries, and a move or a shrink pays again for unread bytes.
+- Bytes that are sent again are still unbilled: [NEW3160](bugs/bug-NEW3160-bytes-sent-again-are-unbilled.md).
+- Spark's `maxUsd` adds up its stages' planned bills. Each stage's margin keeps within what those leave, but the next stage does not know of it.
+
+**The aim was fewer lines, and it was missed.** The estimate was 300 lines out and 120 in. It left out borrowing a budget, the partial margin and the event.
+
+| main sources | out | in |
+| --- | --- | --- |
+| the relay: `EarlierSites`, `LineSpending`, `LineQuestion` and its prices go, and `Claim` comes | 384 | 189 |
+| `Allowances`, which moves to the model | 111 | 154 |
+| the leader | 1 | 252 |
+| the ledger and the rest of the model | 13 | 122 |
+| HTTP, and the activity page | 0 | 49 |
+| in all | 509 | 766 |
+
+The audit has 39 more lines, and the simulation 237. `Transfer.Line` and `Lease.Line` can go with level 4.
