@@ -57,16 +57,18 @@ final class Router {
      * A post that names no user goes on with no lease, so that Trino can challenge it to sign in. If it has credentials that
      * the gateway cannot read, it fails on this property before it runs.
      */
-    private static final Map<String, String> NEEDS_A_USER =
-            Map.of(SESSION, "tollgate_needs_you_to_send_a_user_name=true");
+    private static final String NEEDS_A_USER = "tollgate_needs_you_to_send_a_user_name";
 
     /** So does one that the gate turned away. Its failure shows that Trino took its credentials, which a flood lacks. */
     private static final String POST_AGAIN = "tollgate_is_crowded_so_run_this_statement_again=true";
 
     private static final String TICKET_PREFIX = "tollgate-crowded-";
 
-    /** And so does one whose credentials Trino has just refused, so that its client gets Trino's own answer. */
-    private static final String NOT_SIGNED_IN = "tollgate_could_not_check_your_credentials_so_run_this_statement_again";
+    /**
+     * And so does one whose credentials Trino has just refused, so that its client gets Trino's own answer. If Trino lets it
+     * in some other way, as by the gateway's certificate or by name over plain HTTP, the analyst reads this remedy.
+     */
+    private static final String NOT_SIGNED_IN = "tollgate_needs_you_to_sign_in_with_a_password_or_token_over_https";
 
     /** A query may have only so many labels. */
     private static final int MAX_MARKED_SITES = 60;
@@ -173,13 +175,10 @@ final class Router {
     void event(JsonNode event) {
         String id = event.path("context").path("traceToken").asText();
         String queryId = event.path("metadata").path("queryId").asText();
-        String failure = event.at("/failureInfo/failureMessage").asText();
         if (event.has("endTime")) {
-            denials.ended(id, failure);
+            denials.ended(id, event.at("/failureInfo/failureMessage").asText());
         }
-        if (id.equals(NOT_SIGNED_IN) && failure.contains(NOT_SIGNED_IN)) {
-            signIns.misjudged(event.at("/context/user").asText());
-        } else if (id.startsWith(TICKET_PREFIX)) {
+        if (id.startsWith(TICKET_PREFIX)) {
             signIns.turns.vouchFor(id);
             gate.vouchFor(id);
         } else if (event.has("endTime")
@@ -222,12 +221,13 @@ final class Router {
                     "The router needs " + TRACE_TOKEN + " for itself. Use client tags or client info.");
         }
         Statement statement = Statement.of(request, config.userMapping(), headers.get(PREPARED));
+        String transaction = requireNonNullElse(headers.get(TRANSACTION), "").strip();
         if (statement.user().isEmpty()) {
-            return fitness().enforcingAmong(sites).thenApply(able -> Route.to(able.get(0), NEEDS_A_USER));
+            Map<String, String> failing = failingOn(NEEDS_A_USER, statement.isOfTransaction(transaction));
+            return fitness().enforcingAmong(sites).thenApply(able -> Route.to(able.get(0), failing));
         }
         Residency rules = residency();
         StatementNames names = StatementNames.of(statement, rules.catalog());
-        String transaction = requireNonNullElse(headers.get(TRANSACTION), "").strip();
         List<String> allowed =
                 names.allowedAmong(statement.isOfTransaction(transaction) ? forTransactions(sites) : sites, rules);
         StartGate.Sender sender =
@@ -251,26 +251,40 @@ final class Router {
                 deadlines.newBudget(),
                 isTaggedPreemptible(headers.get("X-Trino-Client-Tags")),
                 hungUp);
-        return fitness()
-                .enforcingAmong(allowed)
-                .thenCompose(able -> withCredentials ? signIn(post, able) : inheritOrEnter(post, able));
+        return fitness().enforcingAmong(allowed).thenCompose(able -> signIn(post, able, withCredentials));
     }
 
-    private CompletableFuture<Route> signIn(Post post, List<String> able) {
-        return signIns.allRefuse(post.sender, post.ticket(), post.transaction, post.analyst, able)
-                .thenCompose(refused -> refused
-                        ? stillEnforces(able.get(0)).thenApply(yes -> sendToBeRefused(post, able.get(0)))
-                        : inheritOrEnter(post, able))
+    private CompletableFuture<Route> signIn(Post post, List<String> able, boolean withCredentials) {
+        return signIns.takersAmong(able, post.analyst, post.sender, post.ticket(), post.transaction)
+                .thenCompose(takers -> takers.isEmpty()
+                        ? stillEnforces(able.get(0)).thenApply(yes -> turnAway(post, able.get(0), withCredentials))
+                        : inheritOrEnter(post, takers))
                 .exceptionallyCompose(fault -> sendToFailIfCrowded(post, able.get(0), fault));
     }
 
-    private static Route sendToBeRefused(Post post, String site) {
+    private static Route turnAway(Post post, String site, boolean withCredentials) {
+        if (post.analyst.hasTicket()) {
+            return Route.refused("A Kerberos ticket works only once, so the router cannot try it."
+                    + " Sign in with a password or a token.");
+        }
+        if (!withCredentials) {
+            return Route.refused("The gateway keeps your credentials from the router. Ask the platform team to"
+                    + " copy urlPath and excludeHeaders from examples/trino/gateway.yaml.");
+        }
         Map<String, String> headers = new HashMap<>(post.headers);
-        // A name of three parts is a malformed header, which neither starts a transaction nor aborts one. But it gives
-        // no event.
-        headers.put(SESSION, NOT_SIGNED_IN + (post.ofTransaction() ? ".in.transaction=true" : "=true"));
+        headers.putAll(failingOn(NOT_SIGNED_IN, post.ofTransaction()));
         headers.put(TRACE_TOKEN, NOT_SIGNED_IN);
         return Route.to(site, headers);
+    }
+
+    /**
+     * Trino checks no session property when a transaction starts. An unknown resource has the post itself refused, once
+     * Trino has checked its credentials, and that cannot abort a transaction either.
+     */
+    private static Map<String, String> failingOn(String name, boolean ofTransaction) {
+        return ofTransaction
+                ? Map.of(SESSION, name + "=true", "X-Trino-Resource-Estimate", name + "=1")
+                : Map.of(SESSION, name + "=true");
     }
 
     private static boolean isTaggedPreemptible(@Nullable String tags) {
