@@ -46,7 +46,7 @@ public final class UsageIndex implements AutoCloseable {
      * Raise it when the meter counts differently, or the table is laid out differently. The stored blocks are then made
      * again, and also by an earlier release that a replica goes back to.
      */
-    private static final int RULES_VERSION = 5;
+    private static final int RULES_VERSION = 4;
 
     private static final int PAGE_EVENTS = 1000;
     private static final long IDLE_PAUSE_MS = 10_000;
