@@ -113,7 +113,18 @@ def test_an_earlier_holder_that_is_refused_its_replacement_ends_nothing(client: 
     with pytest.raises(NotAdmitted):
         hold()
     assert lease_state(client, asked) == "held"
-    client.cancel(asked["id"])
+    client.cancel(asked["id"], holder="successor")
+
+
+def test_a_shrink_gives_room_back_once_the_work_has_moved(client: Client) -> None:
+    def has_room() -> bool:
+        return client.quote({**query(cores=50), "value": 1e6}).decision == "admit"
+
+    with client.reserve(query(cores=90)) as reservation:
+        reservation.replace(query(cores=10))
+        assert not has_room()
+        reservation.moved()
+        until(has_room)
 
 
 def test_a_block_grows_and_keeps_what_it_has_if_it_cannot(client: Client) -> None:

@@ -34,6 +34,8 @@ CASES = {
     "it is stopped while it waits": (LONG_S, "fill start waits stop fails", "rejected"),
     "it is cancelled and ends before it renews": (LONG_S, "start works cancel finish fails", "cancelled"),
     "it is cancelled and works on": (SHORT_S, "start works cancel fails", "cancelled"),
+    "its room is kept until it has stopped": (LONG_S, "start works cancel room_is_kept stop fails fill", "cancelled"),
+    "another completes it": (LONG_S, "start works complete room_is_kept stop fails fill", "completed"),
     "it is frozen past its lease": (SHORT_S, "start works freeze expires finish thaw fails", "expired"),
     "its machine is suspended past its lease": (LONG_S, "may_suspend start works suspend fails", ANY),
     "it is frozen, and its machine is suspended":
@@ -63,7 +65,7 @@ class Life:
         self.uptime = folder / f"{kind}.uptime"
         self.command_pid = folder / f"{kind}.pid"
         self.environment = dict(os.environ)
-        stack.callback(self.cancel)
+        stack.callback(self.clean_up)
 
     def asking(self, cores: float, lease_s: float) -> Query:
         site = SITES[self.kind]
@@ -165,6 +167,14 @@ class Life:
 
     def cancel(self) -> None:
         self.client.cancel(self.query["id"])
+
+    def complete(self) -> None:
+        self.client.complete(self.query["id"])
+
+    def clean_up(self) -> None:
+        """The holders have been killed, so an ending with no name alone would leave their room reserved."""
+        for holder in ("no name", "successor", None):
+            self.client.cancel(self.query["id"], holder=holder)
 
     def freeze(self) -> None:
         self.holders[-1].send_signal(signal.SIGSTOP)

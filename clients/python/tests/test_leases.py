@@ -59,7 +59,7 @@ def test_a_lease_that_cannot_be_renewed_is_lost_at_its_end_and_for_good(world: W
     assert [after_s for _, after_s in told] == [30]
 
 
-def test_a_replaced_query_is_completed_at_once_and_the_new_one_is_kept(world: World) -> None:
+def test_a_replaced_query_is_completed_once_the_work_has_moved_and_the_new_one_is_kept(world: World) -> None:
     def script(op: str, key: str) -> Answer:
         if (op, key) == ("renew", "old"):
             return ended(key, "completed", 409)
@@ -68,9 +68,20 @@ def test_a_replaced_query_is_completed_at_once_and_the_new_one_is_kept(world: Wo
     world.node.script = script
     with world.client().reserve(query("old")) as reservation:
         reservation.replace(query("new"))
-        assert world.node.endings == ["complete old"]
+        world.sleep(5)
+        assert (world.node.endings, reservation.time_to_move_s) == ([], 13)
+        reservation.moved()
+        assert (world.node.endings, reservation.time_to_move_s) == (["complete old"], 0)
         world.sleep(100)
     assert world.node.endings == ["complete old", "complete new"]
+
+
+def test_leaving_the_block_gives_up_the_room_that_is_still_kept(world: World) -> None:
+    with world.client().reserve(query("first")) as reservation:
+        reservation.replace(query("second"))
+        world.sleep(31)
+        reservation.replace(query("third"))
+    assert world.node.endings == ["complete third", "complete second"]
 
 
 def test_an_unheard_admission_is_cancelled_unless_its_call_is_repeated(world: World) -> None:
@@ -102,6 +113,7 @@ def test_a_resumed_holders_repeated_replacement_is_not_withdrawn(world: World) -
             reservation.replace(query("grown", 600))
         answers.clear()
         reservation.replace(query("grown", 600))
+        reservation.moved()
         world.sleep(60)
     assert world.node.endings == ["complete q", "complete grown"]
 

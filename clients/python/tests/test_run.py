@@ -179,7 +179,7 @@ def test_a_commands_status_outlasts_its_files(run: Run) -> None:
 
 def test_the_daemon_of_a_run_within_a_run_is_stopped(run: Run) -> None:
     (run.folder / "inner.json").write_text(json.dumps({**run.query, "id": "inner-" + run.query["id"]}))
-    run.stack.callback(run.client.cancel, "inner-" + run.query["id"])
+    run.stack.callback(run.client.cancel, "inner-" + run.query["id"], holder="no name")
     process = run.start(*run.words[:-2], "inner.json", "--", "sh", "-c", DAEMON + "sleep 1000")
     daemon = run.daemon()
     process.kill()
@@ -228,7 +228,7 @@ def test_work_that_cannot_be_killed_keeps_its_room(run: Run) -> None:
     process.terminate()
     assert process.wait(LONGEST_WAIT_S) != 0
     assert (run.state(), lives(daemon)) == ("held", True)
-    run.client.cancel(run.query["id"])
+    run.client.cancel(run.query["id"], holder="no name")
 
 
 @in_both_ways

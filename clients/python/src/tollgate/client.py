@@ -99,11 +99,13 @@ class Client:
         """If the lease has ended, the record says so."""
         return self._calls.renew(query_id, self._calls.deadline()).record
 
-    def complete(self, query_id: str, actual: Actual | None = None) -> Record:
-        return self._calls.end(query_id, "complete", actual, self._calls.deadline())
+    def complete(self, query_id: str, actual: Actual | None = None, *, holder: str | None = None) -> Record:
+        """A holder that has a name keeps its room until it has stopped. Giving that name as `holder` says so."""
+        return self._calls.end(query_id, "complete", actual, self._calls.deadline(), holder)
 
-    def cancel(self, query_id: str) -> Record:
-        return self._calls.end(query_id, "cancel", None, self._calls.deadline())
+    def cancel(self, query_id: str, *, holder: str | None = None) -> Record:
+        """For `holder`, see `complete`."""
+        return self._calls.end(query_id, "cancel", None, self._calls.deadline(), holder)
 
     def quote(self, query: Query) -> Record:
         """What would be decided now. Nothing is recorded or reserved."""

@@ -6,6 +6,7 @@ import os
 import threading
 from collections.abc import Callable
 from functools import partial
+from typing import NamedTuple
 
 from . import _clock
 from ._calls import Grant
@@ -31,6 +32,14 @@ OnLost = Callable[[str], None] | None
 OnSpeed = Callable[[Speed], None] | None
 
 
+class _Replaced(NamedTuple):
+    """A query whose placement the work may not have left yet."""
+
+    id: str
+    holder: str
+    promised_until: float
+
+
 class Reservation:
     """Made by `Client.reserve`. Set `actual` before the block ends to report what the query used.
 
@@ -53,6 +62,7 @@ class Reservation:
         self._preempted = False
         self._replacing = False
         self._renew_at = 0.0
+        self._replaced: list[_Replaced] = []
         self._take(held)
 
     @property
@@ -95,7 +105,8 @@ class Reservation:
     def replace(self, query: Query) -> None:
         """Moves, grows or shrinks: reserves the query, which needs a new ID, in place of this one.
 
-        `id` and `placement` are then the new query's. After `NotAdmitted`, the old one is as it was.
+        `id` and `placement` are then the new query's. Leave the old placement within `time_to_move_s`, and then call
+        `moved`. After `NotAdmitted`, the old one is as it was.
         """
         if os.getpid() != self._pid:
             raise RuntimeError("Only the process that made a reservation can replace it.")
@@ -107,6 +118,8 @@ class Reservation:
             held = self._holders.admit({**query, "replaces": replaced}, self._resumed_as)
             with self._changed:
                 self._lose_if_late()
+                earlier = [*self._replaced, _Replaced(replaced, self._holder, self._promise.lease_until)]
+                self._replaced = [old for old in earlier if old.promised_until > _clock.now()]
                 self._take(held)
                 self._promise.granted_until = _clock.now() + TAKEOVER_S if self.placement.rigid else math.inf
                 self._call_stand_in()
@@ -122,8 +135,18 @@ class Reservation:
                 self._promise.tell_replacing(False)
                 self._renew_at = 0.0
                 self._changed.notify_all()
-        # The cluster keeps the old query's room until its holder says that it has left it.
-        self._release(replaced, "complete", None, self._holders.release_deadline())
+
+    @property
+    def time_to_move_s(self) -> float:
+        """How long the work may stay on the placement that the last `replace` gave up. 0 once it has `moved`."""
+        replaced = self._replaced
+        return max(0.0, replaced[-1].promised_until - _clock.now()) if replaced else 0.0
+
+    def moved(self) -> None:
+        """Says that the work has left the placements that were replaced, so that their room may go to others."""
+        if os.getpid() != self._pid:
+            raise RuntimeError("Only the process that made a reservation can free its room.")
+        self._leave_replaced(self._holders.release_deadline())
 
     def stop_renewing(self) -> None:
         if os.getpid() == self._pid:
@@ -165,13 +188,22 @@ class Reservation:
         self._heed(record)
 
     def _cancel(self, deadline: float) -> None:
-        """After a resume or a replacement by another, this only tells the cluster that the work has stopped."""
-        if os.getpid() != self._pid or self._released:
+        """After another's resume, replacement or ending, this only tells the cluster that the work has stopped."""
+        if os.getpid() != self._pid:
             return
+        if not self._released:
+            with self._changed:
+                self._lose_if_late()
+                self._end(ENDED)
+            self._release(self.id, "cancel", None, deadline)
+        self._leave_replaced(deadline)
+
+    def _leave_replaced(self, deadline: float) -> None:
         with self._changed:
-            self._lose_if_late()
-            self._end(ENDED)
-        self._release(self.id, "cancel", None, deadline)
+            left, self._replaced = self._replaced, []
+        for old in left:
+            if old.promised_until > _clock.now():
+                self._release(old.id, "complete", None, deadline, old.holder)
 
     def _give_up(self, deadline: float) -> None:
         with self._changed:
@@ -185,9 +217,11 @@ class Reservation:
             self.lost.set()
             raise LeaseLost(why_lost(ending.lease_state))
 
-    def _release(self, query_id: str, ending: str, actual: object, deadline: float) -> Record | None:
+    def _release(
+        self, query_id: str, ending: str, actual: object, deadline: float, holder: str | None = None
+    ) -> Record | None:
         try:
-            return self._calls.end(query_id, ending, actual, deadline, self._holder)
+            return self._calls.end(query_id, ending, actual, deadline, holder or self._holder)
         except TollgateError as fault:
             if actual and isinstance(fault, Refused) and fault.status in (400, 413):
                 raise

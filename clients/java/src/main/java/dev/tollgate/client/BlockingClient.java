@@ -70,6 +70,14 @@ public final class BlockingClient implements AutoCloseable {
         return client.loop.await(client.cancel(id));
     }
 
+    public QueryRecord completeAs(String holder, String id, @Nullable Actual actual) {
+        return client.loop.await(client.completeAs(holder, id, actual));
+    }
+
+    public QueryRecord cancelAs(String holder, String id) {
+        return client.loop.await(client.cancelAs(holder, id));
+    }
+
     public Decision quote(Query query) {
         return client.loop.await(client.quote(query));
     }

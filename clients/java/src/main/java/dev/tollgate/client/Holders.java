@@ -119,7 +119,8 @@ final class Holders {
         closed = true;
         List.copyOf(undecided).forEach(handout -> handout.completeExceptionally(TollgateException.unanswered(CLOSED)));
         for (Reservation reservation : keeper.kept()) {
-            var unused = reservation.giveUp(CLOSED);
+            reservation.lose(CLOSED);
+            var unused = reservation.cancel();
         }
         var unused = beforeClosing(withdrawals.close());
         return released();

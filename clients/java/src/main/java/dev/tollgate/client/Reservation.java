@@ -20,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A decided query. If it was admitted, the client keeps its lease and its speed until it is ended or lost. */
@@ -60,6 +61,9 @@ public final class Reservation implements AutoCloseable {
     private volatile @Nullable Handout replacement;
 
     private volatile @Nullable Reservation successor;
+
+    /** Those that it has replaced, whose placements its caller may not have left yet. */
+    private volatile List<Reservation> predecessors = List.of();
 
     /** The client's only hold on it, so that an ended reservation does not stay in memory until its renewal is due. */
     final AtomicReference<@Nullable Reservation> whileKept = new AtomicReference<>(this);
@@ -175,7 +179,8 @@ public final class Reservation implements AutoCloseable {
 
     /**
      * Moves, grows or shrinks: reserves {@code next}, which needs a new ID, in place of this query. If that is admitted,
-     * this one has ended, and is not reported as lost. If it is rejected, this one is still held.
+     * this one has ended, and is not reported as lost. Leave its placement within {@link #timeToMove}, and then {@link
+     * #complete} it, which frees its room. If it is rejected, this one is still held.
      */
     public CompletableFuture<Reservation> replace(Query next) {
         if (!own) {
@@ -187,6 +192,12 @@ public final class Reservation implements AutoCloseable {
         Lease lease = record.lease();
         String resumedAs = lease != null && lease.resumed() != null ? holder : null;
         return client.holders.reserve(next.withReplaces(id()), resumedAs, answer);
+    }
+
+    /** How long the work may stay on this placement now that it has been replaced. Zero if it has not, or has been ended. */
+    public Duration timeToMove() {
+        long leftUs = successor != null && promised.get() ? promisedUntilUs - client.loop.micros() : 0;
+        return Duration.of(Math.max(0, leftUs), ChronoUnit.MICROS);
     }
 
     /** For a query that may use spare it also reports {@code full_speed_s}, unless {@code actual} has that. */
@@ -205,7 +216,7 @@ public final class Reservation implements AutoCloseable {
             loseAsLate();
         }
         boolean wasKept = kept();
-        return end(Op.COMPLETE, actual).thenApply(latest -> {
+        return endWithPredecessors(Op.COMPLETE, actual).thenApply(latest -> {
             Lease lease = latest.lease();
             if (wasKept && lease != null && lease.state() != Lease.State.COMPLETED) {
                 lost.complete(own ? ended(lease) : RESUMED);
@@ -215,7 +226,7 @@ public final class Reservation implements AutoCloseable {
     }
 
     public CompletableFuture<QueryRecord> cancel() {
-        return end(Op.CANCEL, null);
+        return endWithPredecessors(Op.CANCEL, null);
     }
 
     /** Stops renewing, and leaves the lease to expire or to another holder. */
@@ -280,7 +291,7 @@ public final class Reservation implements AutoCloseable {
 
     /** Nobody waits for this call, so it can outlast the client's patience. Until it is heard, the query holds its tenant's quota. */
     private void cancelThroughOutages() {
-        var unused = cancel().whenComplete((ended, fault) -> {
+        var unused = end(Op.CANCEL, null).whenComplete((ended, fault) -> {
             if (fault != null
                     && fault.getCause() instanceof TollgateException failed
                     && failed.status() == 0
@@ -353,21 +364,36 @@ public final class Reservation implements AutoCloseable {
         return this;
     }
 
-    /** The holder is gone, or about to be. */
+    /** For a query that holds nothing which its caller could be using. That may not go for those that it replaced. */
     CompletableFuture<QueryRecord> giveUp(String why) {
         lose(why);
-        return cancel();
+        return end(Op.CANCEL, null);
     }
 
     private void succeededBy(Reservation next) {
         if (next.kept()) {
             successor = next;
-            var unused = end(Op.COMPLETE, null);
+            abandon();
+            next.predecessors = Stream.concat(predecessors.stream(), Stream.of(this))
+                    .filter(old -> !old.timeToMove().isZero())
+                    .toList();
         } else if (next.record.decision() instanceof Decision.Rejection no
                 && no.reason().equals(Reasons.NOT_HELD)) {
             own = false;
             lose("The lease has ended, or another holder has resumed the query.");
         }
+    }
+
+    /** Work that has stopped has left its earlier placements too. Their room runs out by itself if that goes unheard. */
+    private CompletableFuture<QueryRecord> endWithPredecessors(Op ending, @Nullable Actual actual) {
+        if (predecessors.isEmpty()) {
+            return end(ending, actual);
+        }
+        CompletableFuture<?>[] left = predecessors.stream()
+                .filter(old -> !old.timeToMove().isZero())
+                .map(old -> old.end(Op.COMPLETE, null).handle((ended, fault) -> true))
+                .toArray(CompletableFuture<?>[]::new);
+        return end(ending, actual).thenCombine(CompletableFuture.allOf(left), (latest, none) -> latest);
     }
 
     private CompletableFuture<QueryRecord> end(Op ending, @Nullable Actual actual) {
@@ -381,20 +407,20 @@ public final class Reservation implements AutoCloseable {
                         return latest;
                     }));
         }
-        if (actual != null && successor != null) {
-            // Its room was given up with no figures, when the replacement was admitted.
+        if (successor != null && (untold || actual != null)) {
+            // Its figures may come after its room was given up.
             return client.holders.beforeClosing(client.endAs(holder, ending, id(), actual));
         }
-        if (untold && isSuperseded()) {
+        if (untold && wasEndedByAnother()) {
             // The cluster keeps this holder's room, or has its successor wait, until it hears this or the time is up.
             var unused = client.holders.beforeClosing(client.endAs(holder, ending, id(), null));
         }
         return CompletableFuture.completedFuture(record);
     }
 
-    /** A replacement's admission completes the query that it replaces. */
-    private boolean isSuperseded() {
-        return !own || (record.lease() != null && record.lease().state() == Lease.State.COMPLETED);
+    /** By a resume, a replacement, a completion or a cancellation. */
+    private boolean wasEndedByAnother() {
+        return !own || (record.lease() != null && record.lease().state() != Lease.State.EXPIRED);
     }
 
     private boolean isResumedByAnother(QueryRecord latest) {

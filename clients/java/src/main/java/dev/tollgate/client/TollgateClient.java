@@ -119,12 +119,24 @@ public final class TollgateClient implements AutoCloseable {
         return dispatcher.ask(Call.about(Op.RENEW, id)).thenApply(Reply::anyRecord);
     }
 
+    /** Ends the lease, whoever holds it. A holder that has a name keeps its room until it has stopped. */
     public CompletableFuture<QueryRecord> complete(String id, @Nullable Actual actual) {
         return end(Op.COMPLETE, id, actual);
     }
 
+    /** Likewise. */
     public CompletableFuture<QueryRecord> cancel(String id) {
         return end(Op.CANCEL, id, null);
+    }
+
+    /** Says that this holder has stopped, so its room is free at once. {@link Holder#NO_NAME} passes for any label. */
+    public CompletableFuture<QueryRecord> completeAs(String holder, String id, @Nullable Actual actual) {
+        return endAs(holder, Op.COMPLETE, id, actual);
+    }
+
+    /** Likewise. */
+    public CompletableFuture<QueryRecord> cancelAs(String holder, String id) {
+        return endAs(holder, Op.CANCEL, id, null);
     }
 
     /** Ends nothing that another holder has resumed, however late it arrives. The name is null for a shared query. */

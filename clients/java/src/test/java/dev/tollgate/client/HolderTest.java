@@ -59,7 +59,53 @@ class HolderTest extends ClientRig {
         loop.await(old.complete(new Actual(900.0, null)));
 
         assertThat(first.reportedGb).containsExactly(Map.entry("a", 900.0));
-        assertThat(first.endedBy).hasSize(2).containsOnly(first.endedBy.get(0));
+        assertThat(first.endedBy).containsExactly(firstHolderOf("a"));
+    }
+
+    @Test
+    void aReplacedQuerysRoomIsGivenUpOnlyOnceItsCallerHasMoved() {
+        Reservation old = client().blocking().reserve(query("a"));
+        assertThat(old.timeToMove()).isZero();
+        Reservation next = loop.await(old.replace(query("b")));
+        loop.pass(5000);
+        assertThat(first.endings()).isEmpty();
+        assertThat(old.timeToMove()).isBetween(Duration.ofSeconds(24), Duration.ofSeconds(25));
+
+        loop.await(old.complete(null));
+        assertThat(first.endings()).containsExactly("complete a");
+        assertThat(old.timeToMove()).isZero();
+        assertThat(next.mayRun()).isTrue();
+        next.close();
+        assertThat(first.endings()).containsExactly("complete a", "complete b");
+    }
+
+    @Test
+    void endingAReplacementGivesUpTheRoomThatIsStillKept() {
+        Reservation second = loop.await(client().blocking().reserve(query("a")).replace(query("b")));
+        loop.pass(31_000);
+        loop.await(loop.await(second.replace(query("c"))).cancel());
+        assertThat(first.endings()).containsExactlyInAnyOrder("complete b", "cancel c");
+    }
+
+    @Test
+    void closingTheClientGivesUpTheRoomThatIsStillKept() {
+        TollgateClient client = client();
+        loop.await(client.blocking().reserve(query("a")).replace(query("b")));
+        client.close();
+        assertThat(first.endings()).containsExactlyInAnyOrder("complete a", "cancel b");
+    }
+
+    @Test
+    void aHolderWhoseQueryAnotherCancelledSaysOnceThatItHasStopped() {
+        Reservation reservation = client().blocking().reserve(query("q"));
+        first.script = (op, id) -> FakeNode.record(op.equals("renew") ? 409 : 200, id, new Lease(Lease.State.CANCELLED, 0));
+        loop.await(reservation.lost());
+        loop.pass(1000);
+        assertThat(first.endings()).as("before the work has stopped").isEmpty();
+        reservation.close();
+        reservation.close();
+        loop.pass(1000);
+        assertThat(first.endedBy).containsExactly(firstHolderOf("q"));
     }
 
     @Test
@@ -79,7 +125,10 @@ class HolderTest extends ClientRig {
         giveUpOn(old.replace(query("b")));
         loop.pass(6000);
         assertThat(old.lost()).isDone();
-        assertThat(first.endings()).containsExactly("complete a", "cancel b");
+        assertThat(first.endings()).as("before the work has stopped").containsExactly("cancel b");
+        old.close();
+        loop.pass(1000);
+        assertThat(first.endings()).containsExactly("cancel b", "complete a");
     }
 
     @Test

@@ -95,7 +95,7 @@ public sealed interface Entry {
     /** Renews a lease, and makes this holder its only one. It is of feature level 2. */
     record Resume(String id, String holder) implements Entry {}
 
-    /** If it names a holder and the lease has been resumed, it speaks only for that holder. */
+    /** It speaks only for the holder that it names. With no name it ends any lease, but a named holder keeps its room. */
     record Complete(
             String id, @Nullable Actual actual, @Nullable String holder) implements Entry {
         public Complete(String id, @Nullable Actual actual) {

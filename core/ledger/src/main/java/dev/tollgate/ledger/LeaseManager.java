@@ -20,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * Applies the records that renew, resume and end leases, and notes what each batch has changed for the leader.
  *
  * <p>A replacement or a resume supersedes a promise whose holder may be cut off and still running. No request of anyone
- * else shows that it has heard, so that promise ends only when its holder ends the query, or its time runs out.
+ * else shows that it has heard, so that promise ends only when its holder ends the query, or its time runs out. The same
+ * goes for another caller's ending, which ends the lease at once but not the promise.
  */
 final class LeaseManager {
     private static final int MAX_EXPIRIES_PER_TICK = 5000;
@@ -164,13 +165,12 @@ final class LeaseManager {
         return requireNonNullElse(history.peek(id), UNKNOWN);
     }
 
-    /** It is kept as if it had been replaced, by a query whose name is no ID. */
     void endKeepingRoom(Snapshot.HeldLease lease) {
         Leases.Held held = leases.find(lease.id());
         if (held != null) {
             release(held, Lease.State.EXPIRED, null);
         }
-        replaced.add(new Snapshot.ReplacedLease(lease, "after " + lease.id(), 0, null, null), Claims.NONE);
+        replaced.add(Snapshot.ReplacedLease.withoutSuccessor(lease, null), Claims.NONE);
     }
 
     private Outcome renew(String id) {
@@ -236,7 +236,7 @@ final class LeaseManager {
 
     /**
      * Whether an ending under this name may free the room. It may not while another holder could be running on it. One
-     * with no name speaks for every holder. A lease that was replaced has its holder for as long as its room is kept.
+     * with no name is taken for the holder's, unless it {@link #isAnotherCallers}. A lease that was replaced has its holder for as long as its room is kept.
      */
     private boolean speaksForAll(String id, @Nullable String holder) {
         if (holder == null) {
@@ -248,7 +248,42 @@ final class LeaseManager {
         if (last == null) {
             return held == null ? !replaced.isAnothers(id, holder) : isSubmitterOf(held, holder);
         }
+        if (last.aloneAtMs() > leases.clockMs() && wasEndedByAnother(id)) {
+            // The last holder was still waiting, and so will never start.
+            return last.afterStopOf(holder).aloneAtMs() <= leases.clockMs();
+        }
         return last.holder().equals(holder) && (last.aloneAtMs() <= leases.clockMs() || levelTwo.isInForce());
+    }
+
+    /** A holder that has a name, by its label or its resume, ends its query under that name. */
+    private boolean isAnotherCallers(String id, @Nullable String holder) {
+        if (holder != null || !accounts.estate().has(Capability.CONFIRMED_ENDINGS)) {
+            return false;
+        }
+        Leases.Held held = leases.find(id);
+        if (held == null) {
+            return replaced.hasNamedHolder(id);
+        }
+        return !Holder.of(requireNonNull(decided(held).query())).equals(Holder.NO_NAME)
+                || (held.resumption != null && !held.resumption.isTheFirstAndWaitsAt(leases.clockMs()));
+    }
+
+    /** And its room is still kept. */
+    private boolean wasEndedByAnother(String id) {
+        return accounts.estate().has(Capability.CONFIRMED_ENDINGS) && replaced.hasNoSuccessor(id);
+    }
+
+    /** The holder learns of it only at its next renewal, and may run until then. */
+    private Outcome endForAnother(String id, Lease.State cause, @Nullable Actual actual) {
+        Leases.Held held = live(id);
+        if (held == null) {
+            return read(id);
+        }
+        Snapshot.ReplacedLease kept = Snapshot.ReplacedLease.withoutSuccessor(
+                held.stored(), held.resumption == null ? List.of(requireNonNull(submitterOf(held))) : null);
+        replaced.add(kept, Claims.NONE);
+        newlyReplaced.add(kept);
+        return found(release(held, cause, actual));
     }
 
     /** A client that shares a lease need not know its label. */
@@ -292,11 +327,15 @@ final class LeaseManager {
     }
 
     private Outcome complete(Entry.Complete complete) {
+        if (isAnotherCallers(complete.id(), complete.holder())) {
+            return endForAnother(complete.id(), Lease.State.COMPLETED, complete.actual());
+        }
         if (!speaksForAll(complete.id(), complete.holder())) {
             return stopped(complete.id(), requireNonNull(complete.holder()));
         }
         levelTwo.renewedOrCompleted(complete.id());
-        if (accounts.estate().has(Capability.REPORTS_OF_REPLACED_QUERIES)) {
+        // After another caller's ending it is a repeat, whose figures count for nothing.
+        if (accounts.estate().has(Capability.REPORTS_OF_REPLACED_QUERIES) && !wasEndedByAnother(complete.id())) {
             reportIfReplaced(complete);
         }
         return end(complete.id(), Lease.State.COMPLETED, complete.actual());
@@ -314,6 +353,9 @@ final class LeaseManager {
 
     /** Returns {@link Outcome.Unknown} if the ID has no decision. */
     Outcome cancel(Entry.Cancel cancel) {
+        if (isAnotherCallers(cancel.id(), cancel.holder())) {
+            return endForAnother(cancel.id(), Lease.State.CANCELLED, null);
+        }
         return speaksForAll(cancel.id(), cancel.holder())
                 ? end(cancel.id(), Lease.State.CANCELLED, null)
                 : stopped(cancel.id(), requireNonNull(cancel.holder()));

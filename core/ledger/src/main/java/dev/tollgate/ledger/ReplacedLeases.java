@@ -23,9 +23,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the room of leases that were replaced, since their holders may not have heard of that. It is kept until the
- * holder ends the old query, or until the time that they were promised has run out. A holder runs only one query of a line of
- * replacements, so the line takes the most that any of them claims, and not their sum.
+ * Keeps the room of leases that were replaced, or ended by another caller, since their holders may not have heard of that.
+ * It is kept until the holder ends the query, or until the time that they were promised has run out. A holder runs only one
+ * query of a line of replacements, so the line takes the most that any of them claims, and not their sum.
  */
 final class ReplacedLeases {
     private static final class Line {
@@ -184,6 +184,20 @@ final class ReplacedLeases {
             return names != null && !names.contains(holder);
         }
         return byId.containsKey(id) && !holder.equals(Holder.NO_NAME) && (names == null || !names.contains(holder));
+    }
+
+    /** Whether the query's room is kept for a holder that has a name. */
+    boolean hasNamedHolder(String id) {
+        HeldLease old = byId.get(id);
+        List<String> names = holderNames.get(id);
+        return old != null
+                && (old.resumption() != null || (names != null && !names.get(0).equals(Holder.NO_NAME)));
+    }
+
+    /** Whether the query's room is kept though no query has replaced it. */
+    boolean hasNoSuccessor(String id) {
+        Line line = lineOf(id);
+        return line != null && line.successor.equals(ReplacedLease.afterEndOf(id));
     }
 
     /** The holder has ended this query itself. */

@@ -220,6 +220,11 @@ public record Snapshot(
             return previous == null ? List.of(holder) : List.of(holder, previous.name);
         }
 
+        /** If so, nobody but the submitter has ever been told that it may run. */
+        boolean isTheFirstAndWaitsAt(long clockMs) {
+            return superseded != null && superseded.isEmpty() && aloneAtMs > clockMs;
+        }
+
         boolean hasSuperseded(String name) {
             return superseded != null && superseded.contains(Digests.ofText(name));
         }
@@ -257,9 +262,9 @@ public record Snapshot(
     public record PreviousHolder(String name, long othersUntilMs) {}
 
     /**
-     * A lease that has ended, but whose holder may not have heard of its replacement.
+     * A lease that has ended, but whose holder may not have heard of its replacement, or of another's ending.
      *
-     * @param successor the latest in its line of replacements
+     * @param successor the latest in its line of replacements, or a name that is no ID if that one is kept too
      * @param resumedUntilMs only {@link LevelTwoPromises} uses it
      * @param holderNames the names under which its holder submitted it and its replacement. Null if it was resumed, was
      *     replaced below level 3, or bore no name and was replaced below level 4.
@@ -272,6 +277,22 @@ public record Snapshot(
             long resumedUntilMs,
             @Nullable List<String> holderNames,
             @Nullable Claims staleShares) {
+        private static final String AFTER = "after ";
+
+        /** One that nothing has replaced is kept as if a query had done so that holds nothing. */
+        static ReplacedLease withoutSuccessor(HeldLease lease, @Nullable List<String> holderNames) {
+            return sharingNames(lease, afterEndOf(lease.id()), 0, holderNames, null);
+        }
+
+        static String afterEndOf(String id) {
+            return AFTER + id;
+        }
+
+        /** Whether the successor is a query. */
+        public boolean hasSuccessor() {
+            return !successor.startsWith(AFTER);
+        }
+
         /** A line repeats its names, which may be long, and each would be decoded into a copy of its own. */
         @JsonCreator
         static ReplacedLease sharingNames(

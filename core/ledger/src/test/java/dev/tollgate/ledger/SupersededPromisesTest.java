@@ -26,7 +26,8 @@ class SupersededPromisesTest {
         the holder cancels the old query              | a | less:r:a cancel:q:a                       | 20
         the holder goes by its replacement's name     | a | less:r:a2 complete:q:a2                   | 20
         another holder's name frees nothing           | a | less:r:a2 complete:q:b cancel:q:b         | 60
-        an ending with no name speaks for the holder  | a | less:r:a complete:q                       | 20
+        an ending with no name frees a plain query    |   | less:r:a complete:q                       | 20
+        but not one whose holder has a name           | a | less:r:a complete:q cancel:q              | 60
         no name speaks for a query that bore none     |   | less:r complete:q:b cancel:q:b            | 60
         nor a stranger's, if its replacement has one  |   | less:r:a complete:q:b cancel:q:b          | 60
         a shared query's client frees its room        |   | less:r:a complete:q:no_name               | 20
@@ -40,7 +41,6 @@ class SupersededPromisesTest {
         an earlier holder's ending leaves the lease   | a | resume:q:b complete:q:a cancel:q:a        | 60
         a new holder that still waits frees nothing   | a | resume:q:b cancel:q:b complete:q:b        | 60
         a new holder that may start ends the lease    | a | resume:q:b 50 renew:q 51 cancel:q:b       | 0
-        a cancellation with no name ends the lease    | a | resume:q:b cancel:q                       | 0
         the submitter ends its lease                  | a | cancel:q:a                                | 0
         a stranger does not end a named lease         | a | cancel:q:b complete:q:b                   | 60
         a stranger does not end a plain lease         |   | cancel:q:b complete:q:b                   | 60
@@ -82,6 +82,66 @@ class SupersededPromisesTest {
         Outcome.Found found =
                 (Outcome.Found) after(FeatureLevel.LATEST, submitter, steps).apply(new Entry.Read(id));
         assertThat(found.record().lease().resumed()).isEqualTo(new Lease.Resumed("b", waitS));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @CsvSource(delimiter = '|', textBlock = """
+        a plain caller cancels its own query         |   | cancel:q                                      | 0
+        a plain caller completes its own query       |   | complete:q                                    | 0
+        another's cancellation frees nothing         | a | cancel:q                                      | 60
+        nor does another's completion                | a | complete:q                                    | 60
+        nor do repeats, or a renewal                 | a | cancel:q cancel:q complete:q renew:q          | 60
+        nor does a stranger's name                   | a | cancel:q cancel:q:b complete:q:b              | 60
+        nor a resume that came too late              | a | cancel:q resume:q:b cancel:q:b                | 60
+        the holder cancels too                       | a | cancel:q cancel:q:a                           | 0
+        the holder completes it                      | a | cancel:q complete:q:a                         | 0
+        a sharing client confirms                    | a | complete:q cancel:q:no_name                   | 0
+        the last renewal has not quite run out       | a | 30 renew:q 50 cancel:q 49                     | 60
+        the last renewal runs out                    | a | 30 renew:q 50 cancel:q 51                     | 0
+        an expired lease keeps nothing               | a | 101 cancel:q                                  | 0
+        a plain caller is the holder during a wait   |   | resume:q:b cancel:q                           | 0
+        but not once the resumer may have started    |   | resume:q:b 50 renew:q 51 cancel:q             | 60
+        nor during a later resumer's wait            |   | resume:q:b 50 renew:q 51 resume:q:c cancel:q  | 60
+        the holder that was waited for confirms      | a | resume:q:b cancel:q cancel:q:a                | 0
+        it cannot speak for one before it            | a | resume:q:b resume:q:c cancel:q cancel:q:b     | 60
+        only the last holder confirms                | a | resume:q:b cancel:q:a cancel:q cancel:q:a     | 60
+        the last holder confirms                     | a | resume:q:b cancel:q:a cancel:q cancel:q:b     | 0
+        it cannot speak for one that it waited for   | a | resume:q:b cancel:q cancel:q:b                | 60
+        a line still takes its most, and not its sum | a | less:r:a cancel:r                             | 60
+        the replacement keeps its own room           | a | less:r:a cancel:r complete:q:a                | 20
+        the old query keeps its own room             | a | less:r:a cancel:r complete:r:a                | 60
+        both are given up                            | a | less:r:a cancel:r complete:r:a complete:q:a   | 0
+        """)
+    void anotherCallersEndingLeavesANamedHolderItsRoom(String name, String submitter, String steps, double cores) {
+        TwoCells cells = after(FeatureLevel.LATEST, submitter, steps);
+        assertThat(cells.reservedCores(TwoCells.FRA)).isEqualTo(cores);
+        assertThat(cells.ledger.snapshot().leases()).isEmpty();
+
+        long digest = cells.ledger.digest();
+        cells.ledger = new Ledger(cells.ledger.snapshot(), cells.history);
+        assertThat(cells.ledger.digest()).isEqualTo(digest);
+        assertThat(cells.reservedCores(TwoCells.FRA)).isEqualTo(cores);
+        cells.pass(101);
+        assertThat(cells.reservedCores(TwoCells.FRA)).isZero();
+    }
+
+    @Test
+    void theFirstEndingWinsAndTheHoldersConfirmationIsNoEvent() {
+        TwoCells cells = after(FeatureLevel.LATEST, "a", "cancel:q");
+        cells.apply(new Entry.Complete("q", new Actual(5.0, null), "a"));
+        cells.apply(new Entry.Complete("q", new Actual(5.0, null), "a"));
+
+        assertThat(cells.history.events()).noneMatch(Event.Report.class::isInstance);
+        assertThat(cells.history.events())
+                .filteredOn(Event.Release.class::isInstance)
+                .extracting("id", "cause")
+                .containsExactly(tuple("q", Lease.State.CANCELLED));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"cancel:q, 0", "complete:q, 0", "resume:q:b cancel:q, 0", "less:r:a complete:q, 20"})
+    void atLevelFourAnEndingWithNoNameSpeaksForEveryHolder(String steps, double cores) {
+        assertThat(after(FeatureLevel.FOUR, "a", steps).reservedCores(TwoCells.FRA)).isEqualTo(cores);
     }
 
     @Test

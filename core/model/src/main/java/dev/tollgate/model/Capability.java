@@ -122,6 +122,9 @@ public enum Capability {
     /** Usage is summed by the values of labels. */
     LABEL_USAGE(FeatureLevel.FIVE),
 
+    /** An ending with no name does not speak for a holder that has one, whose room is kept until it has stopped. */
+    CONFIRMED_ENDINGS(FeatureLevel.FIVE),
+
     /** A cell may remove a voter, and add a standby in its place. */
     STANDBYS(FeatureLevel.FIVE),
 

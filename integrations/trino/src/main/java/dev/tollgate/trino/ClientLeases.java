@@ -4,6 +4,7 @@ import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryList;
@@ -20,6 +21,12 @@ import org.slf4j.LoggerFactory;
 
 /** Leases through the Java client. */
 final class ClientLeases implements RouterLeases {
+    /**
+     * With a name for its holder, a lease that another caller ends keeps its room until its query has been killed. An
+     * earlier release's leases have no name, so the router ends each under the one that passes for any.
+     */
+    private static final String HOLDER = "trino";
+
     private static final Duration CAPACITIES_AGE = Duration.ofMinutes(1);
     private static final Logger LOG = LoggerFactory.getLogger(ClientLeases.class);
 
@@ -102,7 +109,7 @@ final class ClientLeases implements RouterLeases {
 
     @Override
     public CompletableFuture<Held> reserve(Query query) {
-        return client.reserveShared(query).thenApply(Kept::new);
+        return client.reserveShared(Holder.named(query, HOLDER)).thenApply(Kept::new);
     }
 
     @Override
@@ -129,12 +136,12 @@ final class ClientLeases implements RouterLeases {
 
     @Override
     public void complete(String id, @Nullable Actual actual) {
-        noteFailure(id, client.complete(id, actual));
+        noteFailure(id, client.completeAs(Holder.NO_NAME, id, actual));
     }
 
     @Override
     public void cancel(String id) {
-        noteFailure(id, client.cancel(id));
+        noteFailure(id, client.cancelAs(Holder.NO_NAME, id));
     }
 
     private void noteFailure(String id, CompletableFuture<QueryRecord> release) {

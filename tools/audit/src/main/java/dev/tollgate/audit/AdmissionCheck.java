@@ -2,6 +2,7 @@ package dev.tollgate.audit;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Exchange.Op;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,13 @@ final class AdmissionCheck {
                 .collect(Collectors.groupingBy(Fact.Seen::clock))
                 .forEach((clock, seen) -> {
                     View view = new View(clock, seen, dossier, decided, grant);
-                    view.entitle(endedUnseen || view.elsewhere(Fact.Seen::asksToEnd));
+                    if (!endedUnseen && view.hasItsNamedHolder()) {
+                        view.entitle(view.elsewhere(Fact.Seen::isAHoldersEnding), Fact.Seen::isAHoldersEnding);
+                    } else {
+                        view.entitle(
+                                endedUnseen || view.elsewhere(Fact.Seen::asksToEnd),
+                                one -> one.asksToEnd() || one.showsEnded());
+                    }
                     view.markRun();
                     if (seen.stream().anyMatch(one -> one.resumed() != null)) {
                         new HandoverCheck(findings, dossier, grant.submitter(), clock).check();
@@ -78,15 +85,26 @@ final class AdmissionCheck {
             this.grant = grant;
         }
 
+        /** Such a holder keeps its room whoever else ends the lease, and the record shows when it has stopped. */
+        boolean hasItsNamedHolder() {
+            return dossier.release != null
+                    && dossier.release.awaitsHolder()
+                    && dossier.release.cause() != Lease.State.EXPIRED
+                    && grant.submitter() != null
+                    && !grant.submitter().equals(Holder.NO_NAME)
+                    && dossier.exchanges.stream().allMatch(one -> one.resumed() == null)
+                    && seen.stream().anyMatch(one -> one.op() == Op.SUBMIT && one.query() == decided.query());
+        }
+
         /** If someone else ended it, at a time unknown on this clock, it counts only as long as it was seen held. */
-        void entitle(boolean endedElsewhere) {
+        void entitle(boolean endedElsewhere, Predicate<Fact.Seen> givesUp) {
             Predicate<Fact.Seen> promises = one -> one.showsHeld() && one.remainingUs() > 0;
             OptionalLong from = times(promises, Fact.Seen::answeredUs).min();
             if (from.isPresent()) {
                 long until = times(promises, endedElsewhere ? Fact.Seen::sentUs : Fact.Seen::promisedUntilUs)
                         .max()
                         .orElseThrow();
-                long givenUp = times(one -> one.asksToEnd() || one.showsEnded(), Fact.Seen::sentUs)
+                long givenUp = times(givesUp, Fact.Seen::sentUs)
                         .min()
                         .orElse(until);
                 entitlements.add(clock, grant, from.getAsLong(), Math.min(until, givenUp));

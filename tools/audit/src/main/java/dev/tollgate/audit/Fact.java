@@ -80,7 +80,8 @@ sealed interface Fact {
             List<String> pooledSites,
             List<String> used) {}
 
-    record Released(String id, long seq, Lease.State cause) implements Fact {}
+    /** {@code awaitsHolder} is true if the cell's feature level kept a named holder's room through another's ending. */
+    record Released(String id, long seq, Lease.State cause, boolean awaitsHolder) implements Fact {}
 
     /** An exchange. The times are widened by what is unknown about its clock. */
     record Seen(
@@ -97,7 +98,8 @@ sealed interface Fact {
             boolean mayRun,
             Lease.@Nullable Resumed resumed,
             @Nullable String sentHolder,
-            long slackUs)
+            long slackUs,
+            boolean madeUp)
             implements Fact {
         static Seen of(String clock, long slackUs, Exchange exchange) {
             QueryRecord record = exchange.record();
@@ -116,7 +118,8 @@ sealed interface Fact {
                     exchange.mayRun(),
                     lease == null ? null : lease.resumed(),
                     exchange.holder(),
-                    slackUs);
+                    slackUs,
+ false);
         }
 
         /**
@@ -140,13 +143,19 @@ sealed interface Fact {
                     false,
                     null,
                     null,
-                    0);
+                    0,
+ true);
         }
 
         /** Null for the query's first holder. */
         @Nullable
         String holder() {
             return resumed == null ? null : resumed.holder();
+        }
+
+        /** Whether it is an ending under a name, or one that {@link #toReplaced} has made up. */
+        boolean isAHoldersEnding() {
+            return asksToEnd() && (sentHolder != null || madeUp);
         }
 
         boolean showsEnded() {

@@ -136,6 +136,35 @@ class SupersededPromisesTest {
         assertThat(story.violations()).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"CANCEL, CANCELLED", "COMPLETE, COMPLETED"})
+    void anotherCallersEndingThatHandsOnANamedHoldersRoomIsCaught(Op op, Lease.State state) throws IOException {
+        endWithNoNameAndGiveTheRoomAwayAt(op, state, 2000);
+        assertThat(story.violations()).singleElement().asString().contains("entitled to 20000 of a");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1900, 0", "2100, 1"})
+    void theRoomMayGoOnceItsHolderHasSaidThatItHasStopped(long sent, int violations) throws IOException {
+        endWithNoNameAndGiveTheRoomAwayAt(Op.CANCEL, Lease.State.CANCELLED, 2000);
+        story.add(new Exchange(Op.COMPLETE, "old@a", null, "node", sent * 1000, 3_000_000, Exchange.NO_REPLY, null)
+                .withHolder("first"));
+        assertThat(story.violations()).hasSize(violations);
+    }
+
+    @Test
+    void theRoomMayGoOnceItsHoldersTimeHasRunOut() throws IOException {
+        endWithNoNameAndGiveTheRoomAwayAt(Op.CANCEL, Lease.State.CANCELLED, 30_100);
+        assertThat(story.violations()).isEmpty();
+    }
+
+    private void endWithNoNameAndGiveTheRoomAwayAt(Op op, Lease.State state, long answered) {
+        story.release("old@a", state);
+        story.ended(op, "old@a", 1000, 1010, state);
+        story.admit("other@a", 10);
+        story.held(Op.SUBMIT, "other@a", answered - 10, answered, 30);
+    }
+
     private void handOverToTheSecond() {
         story.resumed(Op.RENEW, "old@a", 1000, 1010, "second", 29.3);
         story.leftHeld(Op.COMPLETE, "old@a", 2000, "first", "second", 0);

@@ -6,14 +6,25 @@ import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "cancel", description = "Releases queries' reservations. An ID with no decision is rejected for good.")
+@Command(
+        name = "cancel",
+        description = "Ends queries' leases. A holder that has a name keeps its room until it has stopped."
+                + " An ID with no decision is rejected for good.")
 final class CancelCommand extends ClientCommand {
     @Parameters(arity = "1..*", paramLabel = "ID", description = "The queries' IDs.")
     List<String> ids = new ArrayList<>();
+
+    @Option(
+            names = "--holder",
+            paramLabel = "NAME",
+            description = "Says that this holder has stopped, which frees its room at once. Another's query is left alone.")
+    @Nullable
+    String holder;
 
     @Option(names = "--json", description = "Prints each record as a line of JSON.")
     boolean json;
@@ -24,7 +35,7 @@ final class CancelCommand extends ClientCommand {
         ids.forEach(QueryId::check);
         try (TollgateClient client = connect()) {
             for (String id : ids) {
-                QueryRecord record = client.blocking().cancel(id);
+                QueryRecord record = holder == null ? client.blocking().cancel(id) : client.blocking().cancelAs(holder, id);
                 print(json, record, List.of(Wording.headline(record)));
             }
             return 0;

@@ -112,6 +112,12 @@ public final class LiveLeases {
             String id = old.lease().id();
             replaced.put(id, old);
             pins.count(old.lease(), 1);
+            if (!old.hasSuccessor()) {
+                // No query can take this room over, and no release would ever forget the line.
+                firstOfALine.add(id);
+                countBytes(old, 1);
+                continue;
+            }
             List<String> line = predecessors.computeIfAbsent(old.successor(), successor -> new ArrayList<>());
             predecessors.getOrDefault(id, List.of()).stream()
                     .filter(replaced::containsKey)

@@ -5,6 +5,7 @@ import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.spark.PlacementException;
@@ -27,6 +28,9 @@ import org.slf4j.LoggerFactory;
 
 /** Asks Tollgate for each of a statement's stages. The first may be refused, and the others wait their turn. */
 final class Admission {
+    /** With a name for its holder, a lease that another caller ends keeps its room until its tasks have stopped. */
+    private static final String HOLDER = "spark";
+
     private static final Logger LOG = LoggerFactory.getLogger(Admission.class);
 
     /** A later stage's waits. The first is short, since only a rejection says that a site is down. The last repeats. */
@@ -188,7 +192,8 @@ final class Admission {
             answer = BlockingClient.await(application.client.reserveShared(query));
         } catch (TollgateException fault) {
             if (fault.status() == 0) {
-                var unused = application.client.cancel(query.id()); // It may have been admitted all the same.
+                // It may have been admitted all the same. This name needs no wait for other submitters of the ID.
+                var unused = application.client.cancelAs(Holder.NO_NAME, query.id());
             }
             throw fault;
         }
@@ -236,7 +241,7 @@ final class Admission {
     private Query query(Request request, double durationS, double waitS, double usdBefore) {
         Settings settings = application.settings;
         Terms terms = caller.terms();
-        Map<String, String> labels = new HashMap<>(Map.of("engine", "spark"));
+        Map<String, String> labels = new HashMap<>(Map.of("engine", "spark", Holder.LABEL, HOLDER));
         labels.put("expected_core_s", String.format(Locale.ROOT, "%.3f", request.expectedCoreS()));
         labels.compute("job", (key, none) -> terms.job());
         String suffix = BlockingClient.await(application.client.idSuffix(settings.home()));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
@@ -104,6 +105,9 @@ final class JobProcess {
         } else if (state == State.RUNNING && dice.chance(0.3)) {
             replace();
         }
+        if (jobs.hasOperators && dice.chance(0.1)) {
+            beEndedByAnOperator();
+        }
         if (resumes < MOST_RESUMES_IN_A_ROW && dice.chance(0.04)) {
             new JobProcess(
                             jobs,
@@ -114,6 +118,14 @@ final class JobProcess {
                     .planStep();
         }
         planStep();
+    }
+
+    /** The process is not told. Only a named holder is promised its room through this, from that feature level on. */
+    private void beEndedByAnOperator() {
+        if (Holder.isNamed(query) && jobs.world.group(home).books().estate().has(Capability.CONFIRMED_ENDINGS)) {
+            send(dice.chance(0.5) ? new Request.Cancel(query.id()) : new Request.Complete(query.id(), null));
+            jobs.tally.accept(state == State.RUNNING ? "running job ended by another" : "idle job ended by another");
+        }
     }
 
     /** At no value, any price refuses a smaller query, and only the rule for shrinks admits it. */

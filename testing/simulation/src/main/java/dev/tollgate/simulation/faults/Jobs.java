@@ -13,7 +13,11 @@ final class Jobs {
     /** The seeds up to this one are older than these clients, and run as they always have. */
     static final long LAST_SEED_WITHOUT = 2000;
 
+    /** Likewise, for the operators that end jobs' queries. */
+    static final long LAST_SEED_WITHOUT_OPERATORS = 3_000_000;
+
     final World world;
+    final boolean hasOperators;
     final FaultDice dice;
     final Calls calls;
     final Consumer<Belief> beliefs;
@@ -26,10 +30,12 @@ final class Jobs {
             World world,
             FaultDice dice,
             Calls calls,
+            boolean hasOperators,
             @Nullable RandomDeadlines deadlines,
             Consumer<Belief> beliefs,
             Consumer<String> tally) {
         this.world = world;
+        this.hasOperators = hasOperators;
         this.dice = dice;
         this.calls = calls;
         this.deadlines = deadlines;

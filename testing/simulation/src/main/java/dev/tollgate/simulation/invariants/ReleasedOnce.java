@@ -19,7 +19,7 @@ import java.util.Objects;
 
 /**
  * Promise 3: only a live admission is released, and a cell's books always hold just what its live admissions do, and
- * its bills of the current period. A replaced admission may stay in them for as long as {@link Lines} keeps it.
+ * its bills of the current period. One that has ended may stay in them for as long as {@link Lines} keeps it.
  */
 public final class ReleasedOnce implements Invariant {
     /** The last period's bills stay for a minute, and dates may differ by as much again. */

@@ -3,6 +3,7 @@ package dev.tollgate.simulation.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.ledger.Entry;
+import dev.tollgate.model.Holder;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.HoldersFit;
 import dev.tollgate.simulation.invariants.OneHolderRuns;
@@ -55,8 +56,28 @@ class JobsTest {
         assertThat(firstCatch(HoldersFit.class, nameless)).isPresent();
     }
 
+    @Test
+    void seedsInWhichOperatorsEndRunningJobsKeepEveryPromise() {
+        long ended = 0;
+        for (long seed = 1; seed <= 100; seed++) {
+            ended += Simulation.withJobs(Jobs.LAST_SEED_WITHOUT_OPERATORS + seed).run(null).counts().getOrDefault("running job ended by another", 0L);
+        }
+        assertThat(ended).isGreaterThan(30);
+    }
+
+    @Test
+    void anOperatorsCancellationThatPassesForTheHoldersIsCaught() {
+        Tampering trusting = PlantedBugs.inEntries(entry ->
+                entry instanceof Entry.Cancel cancel && cancel.holder() == null ? new Entry.Cancel(cancel.id(), Holder.NO_NAME) : entry);
+        assertThat(firstCatch(Jobs.LAST_SEED_WITHOUT_OPERATORS, HoldersFit.class, trusting)).isPresent();
+    }
+
     private static OptionalLong firstCatch(Class<?> checker, Tampering bug) {
-        return LongStream.rangeClosed(1, SEEDS)
+        return firstCatch(0, checker, bug);
+    }
+
+    private static OptionalLong firstCatch(long afterSeed, Class<?> checker, Tampering bug) {
+        return LongStream.rangeClosed(afterSeed + 1, afterSeed + SEEDS)
                 .filter(seed -> PlantedBugsTest.catches(Simulation.withJobs(seed), checker, bug))
                 .findFirst();
     }

@@ -5,6 +5,7 @@ import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.testbed.load.Deadlines.Ending;
@@ -180,7 +181,7 @@ final class Traffic {
     }
 
     private void cancel(String id) {
-        follow(clients.of(id).cancel(id), record -> {}, tally::error);
+        follow(clients.of(id).cancelAs(Holder.NO_NAME, id), record -> {}, tally::error);
     }
 
     private <T> void follow(CompletableFuture<T> call, Consumer<T> answered, Consumer<Throwable> failed) {
