@@ -36,7 +36,7 @@ All were argued, not measured.
 | Taking only the old query's own name | Both clients name each query anew, and the released Python client completes the old one under the new name. |
 | A replacement by another process waits, as a resume does | The ledger cannot tell it from the holder's own, for the same reason. A line of replacements stays one holder's. |
 
-An ending with no name still speaks for every holder, since an operator's cancellation must work.
+An ending with no name still spoke for every holder, since an operator's cancellation must work. [Level 5 keeps the room then too](confirmed-endings.md).
 
 ## The cost
 

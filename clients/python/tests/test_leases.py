@@ -81,7 +81,7 @@ def test_leaving_the_block_gives_up_the_room_that_is_still_kept(world: World) ->
         reservation.replace(query("second"))
         world.sleep(31)
         reservation.replace(query("third"))
-    assert world.node.endings == ["complete third", "complete second"]
+    assert world.node.endings == ["complete second", "complete third"]
 
 
 def test_an_unheard_admission_is_cancelled_unless_its_call_is_repeated(world: World) -> None:
@@ -113,7 +113,6 @@ def test_a_resumed_holders_repeated_replacement_is_not_withdrawn(world: World) -
             reservation.replace(query("grown", 600))
         answers.clear()
         reservation.replace(query("grown", 600))
-        reservation.moved()
         world.sleep(60)
     assert world.node.endings == ["complete q", "complete grown"]
 

@@ -177,6 +177,7 @@ class Reservation:
         if os.getpid() != self._pid:
             return
         self.stop_renewing()
+        self.moved()
         try:
             actual: object = self.actual
             if (self.placement.deadline or self.placement.preemptible) and self._throttle.saw_all_the_work:
@@ -189,14 +190,13 @@ class Reservation:
 
     def _cancel(self, deadline: float) -> None:
         """After another's resume, replacement or ending, this only tells the cluster that the work has stopped."""
-        if os.getpid() != self._pid:
+        if os.getpid() != self._pid or self._released:
             return
-        if not self._released:
-            with self._changed:
-                self._lose_if_late()
-                self._end(ENDED)
-            self._release(self.id, "cancel", None, deadline)
+        with self._changed:
+            self._lose_if_late()
+            self._end(ENDED)
         self._leave_replaced(deadline)
+        self._release(self.id, "cancel", None, deadline)
 
     def _leave_replaced(self, deadline: float) -> None:
         with self._changed:

@@ -182,7 +182,7 @@ class LeaseTest extends ClientRig {
                         sent.query() != null && "old".equals(sent.query().replaces()));
         assertThat(old.mayRun()).isFalse();
         assertThat(old.lost()).isNotDone();
-        loop.pass(100);
+        loop.await(old.complete(null));
         assertThat(first.endings()).containsExactly("complete old");
     }
 

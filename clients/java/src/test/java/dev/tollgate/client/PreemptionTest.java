@@ -110,6 +110,7 @@ class PreemptionTest extends ClientRig {
         Reservation old = rigidClient().blocking().reserve(query("q"));
         speeds = id -> speed(id, id.equals("q") ? 1 : 0);
         Reservation next = loop.await(old.replace(query("next")));
+        loop.await(old.complete(null));
         loop.pass(1000);
         speeds = id -> speed(id, 1);
         loop.pass(5000);

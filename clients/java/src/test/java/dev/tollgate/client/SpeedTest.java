@@ -142,6 +142,7 @@ class SpeedTest extends ClientRig {
         first.script = usual;
         loop.pass(2000);
         assertThat(loop.await(next).speed().speed()).isEqualTo(0.75);
+        loop.await(old.complete(null));
         assertThat(first.endings()).containsExactly("complete q");
         assertThat(first.actuals).isEmpty();
     }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
@@ -57,6 +58,14 @@ class ReplayTest implements ReplayObserver {
 
     private ReplaySummary replay(ReplayOptions options, TraceLine... trace) {
         return Replay.run(TOPOLOGY, List.of(trace), options, this);
+    }
+
+    /** A trace that was saved from a cluster has its holders' names. */
+    @Test
+    void aQueryWithAHoldersNameFreesItsRoomWhenItEnds() {
+        Query named = Holder.named(whole("first@na0").withLeaseS(600), "job");
+        replay(CHEAPEST, new TraceLine(0, 10, named), new TraceLine(12, 10, whole("second@na0")));
+        assertThat(admittedAtS).containsKeys("first@na0", "second@na0");
     }
 
     @ParameterizedTest
