@@ -113,6 +113,7 @@ def test_a_resumed_holders_repeated_replacement_is_not_withdrawn(world: World) -
             reservation.replace(query("grown", 600))
         answers.clear()
         reservation.replace(query("grown", 600))
+        reservation.moved()
         world.sleep(60)
     assert world.node.endings == ["complete q", "complete grown"]
 

@@ -112,7 +112,7 @@ class ReplacementLimitsTest {
 
     private void assertCompletingAnOldIdMakesRoom(String name) {
         int before = admitted;
-        cell.leader.request(new Request.Complete("v" + (admitted - 2), null), unheard -> {}, cell.now());
+        cell.leader.request(new Request.Complete("v" + (admitted - 2), null, name), unheard -> {}, cell.now());
         runBriefly();
         replaceUntilRefused(name);
         assertThat(admitted).isEqualTo(before + 1);
