@@ -98,7 +98,8 @@ class HolderTest extends ClientRig {
     @Test
     void aHolderWhoseQueryAnotherCancelledSaysOnceThatItHasStopped() {
         Reservation reservation = client().blocking().reserve(query("q"));
-        first.script = (op, id) -> FakeNode.record(op.equals("renew") ? 409 : 200, id, new Lease(Lease.State.CANCELLED, 0));
+        first.script =
+                (op, id) -> FakeNode.record(op.equals("renew") ? 409 : 200, id, new Lease(Lease.State.CANCELLED, 0));
         loop.await(reservation.lost());
         loop.pass(1000);
         assertThat(first.endings()).as("before the work has stopped").isEmpty();

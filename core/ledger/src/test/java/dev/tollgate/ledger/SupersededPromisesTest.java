@@ -141,7 +141,8 @@ class SupersededPromisesTest {
     @ParameterizedTest
     @CsvSource({"cancel:q, 0", "complete:q, 0", "resume:q:b cancel:q, 0", "less:r:a complete:q, 20"})
     void atLevelFourAnEndingWithNoNameSpeaksForEveryHolder(String steps, double cores) {
-        assertThat(after(FeatureLevel.FOUR, "a", steps).reservedCores(TwoCells.FRA)).isEqualTo(cores);
+        assertThat(after(FeatureLevel.FOUR, "a", steps).reservedCores(TwoCells.FRA))
+                .isEqualTo(cores);
     }
 
     @Test

@@ -104,9 +104,7 @@ final class AdmissionCheck {
                 long until = times(promises, endedElsewhere ? Fact.Seen::sentUs : Fact.Seen::promisedUntilUs)
                         .max()
                         .orElseThrow();
-                long givenUp = times(givesUp, Fact.Seen::sentUs)
-                        .min()
-                        .orElse(until);
+                long givenUp = times(givesUp, Fact.Seen::sentUs).min().orElse(until);
                 entitlements.add(clock, grant, from.getAsLong(), Math.min(until, givenUp));
             }
         }

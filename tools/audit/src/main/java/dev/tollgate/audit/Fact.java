@@ -119,7 +119,7 @@ sealed interface Fact {
                     lease == null ? null : lease.resumed(),
                     exchange.holder(),
                     slackUs,
- false);
+                    false);
         }
 
         /**
@@ -144,7 +144,7 @@ sealed interface Fact {
                     null,
                     null,
                     0,
- true);
+                    true);
         }
 
         /** Null for the query's first holder. */

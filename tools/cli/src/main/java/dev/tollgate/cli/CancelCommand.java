@@ -22,7 +22,8 @@ final class CancelCommand extends ClientCommand {
     @Option(
             names = "--holder",
             paramLabel = "NAME",
-            description = "Says that this holder has stopped, which frees its room at once. Another's query is left alone.")
+            description =
+                    "Says that this holder has stopped, which frees its room at once. Another's query is left alone.")
     @Nullable
     String holder;
 
@@ -35,7 +36,9 @@ final class CancelCommand extends ClientCommand {
         ids.forEach(QueryId::check);
         try (TollgateClient client = connect()) {
             for (String id : ids) {
-                QueryRecord record = holder == null ? client.blocking().cancel(id) : client.blocking().cancelAs(holder, id);
+                QueryRecord record = holder == null
+                        ? client.blocking().cancel(id)
+                        : client.blocking().cancelAs(holder, id);
                 print(json, record, List.of(Wording.headline(record)));
             }
             return 0;

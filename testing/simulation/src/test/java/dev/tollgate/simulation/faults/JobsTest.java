@@ -60,16 +60,22 @@ class JobsTest {
     void seedsInWhichOperatorsEndRunningJobsKeepEveryPromise() {
         long ended = 0;
         for (long seed = 1; seed <= 100; seed++) {
-            ended += Simulation.withJobs(Jobs.LAST_SEED_WITHOUT_OPERATORS + seed).run(null).counts().getOrDefault("running job ended by another", 0L);
+            ended += Simulation.withJobs(Jobs.LAST_SEED_WITHOUT_OPERATORS + seed)
+                    .run(null)
+                    .counts()
+                    .getOrDefault("running job ended by another", 0L);
         }
         assertThat(ended).isGreaterThan(30);
     }
 
     @Test
     void anOperatorsCancellationThatPassesForTheHoldersIsCaught() {
-        Tampering trusting = PlantedBugs.inEntries(entry ->
-                entry instanceof Entry.Cancel cancel && cancel.holder() == null ? new Entry.Cancel(cancel.id(), Holder.NO_NAME) : entry);
-        assertThat(firstCatch(Jobs.LAST_SEED_WITHOUT_OPERATORS, HoldersFit.class, trusting)).isPresent();
+        Tampering trusting =
+                PlantedBugs.inEntries(entry -> entry instanceof Entry.Cancel cancel && cancel.holder() == null
+                        ? new Entry.Cancel(cancel.id(), Holder.NO_NAME)
+                        : entry);
+        assertThat(firstCatch(Jobs.LAST_SEED_WITHOUT_OPERATORS, HoldersFit.class, trusting))
+                .isPresent();
     }
 
     private static OptionalLong firstCatch(Class<?> checker, Tampering bug) {
