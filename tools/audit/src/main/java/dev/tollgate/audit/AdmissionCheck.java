@@ -49,7 +49,7 @@ final class AdmissionCheck {
                 .forEach((clock, seen) -> {
                     View view = new View(clock, seen, dossier, decided, grant);
                     if (!endedUnseen && view.hasItsNamedHolder()) {
-                        view.entitle(view.elsewhere(Fact.Seen::isAHoldersEnding), Fact.Seen::isAHoldersEnding);
+                        view.entitle(view.elsewhere(Fact.Seen::endsAsAHolder), Fact.Seen::endsAsAHolder);
                     } else {
                         view.entitle(
                                 endedUnseen || view.elsewhere(Fact.Seen::asksToEnd),

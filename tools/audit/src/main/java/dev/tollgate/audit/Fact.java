@@ -154,7 +154,7 @@ sealed interface Fact {
         }
 
         /** Whether it is an ending under a name, or one that {@link #toReplaced} has made up. */
-        boolean isAHoldersEnding() {
+        boolean endsAsAHolder() {
             return asksToEnd() && (sentHolder != null || madeUp);
         }
 
