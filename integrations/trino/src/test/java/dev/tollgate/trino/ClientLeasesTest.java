@@ -25,7 +25,10 @@ class ClientLeasesTest {
         BlockingQueue<String> bodies = new LinkedBlockingQueue<>();
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
-            bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            // The client also probes a node that is slow to answer.
+            if (!exchange.getRequestMethod().equals("GET")) {
+                bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            }
             exchange.sendResponseHeaders(400, -1);
             exchange.close();
         });
