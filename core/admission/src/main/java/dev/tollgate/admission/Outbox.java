@@ -52,6 +52,17 @@ public interface Outbox {
         return false;
     }
 
+    /**
+     * A restore waits for a cell's grace to run out, and then takes the cell for stopped. So once the log says that there is
+     * an archive, no lease is promised for longer than these seconds from now.
+     */
+    default double graceLeftS() {
+        return Double.POSITIVE_INFINITY;
+    }
+
+    /** The log now binds every leader to the grace. No lease that was promised before has more seconds left than that. */
+    default void boundByGrace(int longestLeaseS) {}
+
     /** Like {@link #lookUp}, but apart from it, since the archive may hang. Any thread may call it. */
     default void lookUpInArchive(String owner, Runnable reading, Runnable refusal) {
         reading.run();

@@ -65,6 +65,18 @@ class RestoreAmendmentTest {
         });
     }
 
+    /** The restore's own figure is the system's, so no operator could leave it out. */
+    @Test
+    void aRestoreKeepsAShorterWaitThatAMoveHasGiven() {
+        ClusterConfig moved = new Amendment(TWO_CELLS, List.of("a"))
+                .assign("b", new Assignment(false, List.of("a"), List.of(), null, 60));
+
+        ClusterConfig restored = new Amendment(moved, List.of("a"))
+                .assign("a-2", new Assignment(true, List.of("a"), List.of(), null, 600, ArchivedCell.of("a", 1, 0, 7)));
+
+        assertThat(restored.owners().moves().get(0).leasesEndInS(0)).isEqualTo(60);
+    }
+
     private static ClusterConfig restoreOneOfTwo(ClusterConfig base, String lost, @Nullable Integer leasesEndInS) {
         return new Amendment(base, List.of("a", "b"))
                 .assign(

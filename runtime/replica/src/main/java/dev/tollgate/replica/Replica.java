@@ -26,6 +26,7 @@ import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.archive.ArchiveHealth;
 import dev.tollgate.replica.archive.Archiver;
 import dev.tollgate.replica.archive.EarlierGenerations;
+import dev.tollgate.replica.archive.Grace;
 import dev.tollgate.replica.archive.WholeHistory;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.raft.Duty;
@@ -95,6 +96,7 @@ public final class Replica implements AutoCloseable {
     private final WholeHistory history;
     private final EarlierGenerations earlierGenerations;
     private final @Nullable Archiver archiver;
+    private final Grace grace;
 
     /** Returns once it listens. It takes part once it has heard from the cell's other replicas. */
     public static Replica start(NodeConfig config, Path ticket, Policy policy, Network network) throws IOException {
@@ -125,6 +127,7 @@ public final class Replica implements AutoCloseable {
         cell = config.founding().cells().get(index);
         Members members = Members.of(config, cell);
         data = new DataFolder(Path.of(requireNonNull(config.dataDir())), Identity.of(config.founding(), cell.name()));
+        grace = new Grace(data.graceFile());
         try {
             claim = data.claim();
         } catch (FileSystemException fault) {
@@ -151,7 +154,9 @@ public final class Replica implements AutoCloseable {
                         consensus,
                         history,
                         this::ledger,
-                        data.scratch().resolve("uploads"));
+                        data.scratch().resolve("uploads"),
+                        grace,
+                        requireNonNull(config.archive()).graceOrDefaultS());
         heapShare = new HeapShare(config.name(), () -> consensus.activity().leaseBytes());
         leaderThread = new LeaderThread(
                 consensus,
@@ -425,6 +430,26 @@ public final class Replica implements AutoCloseable {
         @Override
         public boolean isReplaced() {
             return Replica.this.isReplaced();
+        }
+
+        @Override
+        public double graceLeftS() {
+            return grace.leftMs() / 1000.0;
+        }
+
+        @Override
+        public void boundByGrace(int longestLeaseS) {
+            grace.bound(longestLeaseS);
+        }
+
+        @Override
+        public long graceLeftMs() {
+            return grace.leftMs();
+        }
+
+        @Override
+        public void heardOfGrace(long askedMs, long leftMs) {
+            grace.learn(askedMs, leftMs);
         }
 
         @Override

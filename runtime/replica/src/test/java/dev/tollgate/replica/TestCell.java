@@ -138,6 +138,11 @@ public final class TestCell implements AutoCloseable {
         return this;
     }
 
+    public TestCell archivingIn(Path folder, int graceS) throws IOException {
+        archive = new NodeConfig.Archive("file://" + Files.createDirectories(folder), null, graceS);
+        return this;
+    }
+
     /** Decides PREFIX0, PREFIX1..., which are completed, cancelled and rejected in turn. */
     public List<QueryRecord> settle(String prefix, int count) {
         return IntStream.range(0, count)

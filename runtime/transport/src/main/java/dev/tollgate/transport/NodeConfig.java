@@ -3,6 +3,7 @@ package dev.tollgate.transport;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Require;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -184,10 +185,30 @@ public record NodeConfig(
      *
      * @param url {@code s3://BUCKET/PREFIX?endpoint=URL&region=REGION} or {@code file:///FOLDER}
      * @param credentialsFile for S3, in the format of {@code ~/.aws/credentials}
+     * @param graceS how long the cell goes on while it cannot reach the archive, and so how long its restore waits
      */
-    public record Archive(String url, @Nullable String credentialsFile) {
+    public record Archive(
+            String url, @Nullable String credentialsFile, @Nullable Integer graceS) {
+        private static final int SHORTEST_GRACE_S = 10;
+        private static final int LONGEST_GRACE_S = 86_400;
+
         public Archive {
             Fields.present("url", url);
+            if (graceS != null) {
+                checkGrace("grace_s", graceS);
+            }
+        }
+
+        public Archive(String url, @Nullable String credentialsFile) {
+            this(url, credentialsFile, null);
+        }
+
+        public static void checkGrace(String field, int seconds) {
+            Require.between(field, seconds, SHORTEST_GRACE_S, LONGEST_GRACE_S);
+        }
+
+        public int graceOrDefaultS() {
+            return graceS == null ? LONGEST_GRACE_S : graceS;
         }
     }
 

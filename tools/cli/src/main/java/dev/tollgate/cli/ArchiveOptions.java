@@ -28,11 +28,21 @@ final class ArchiveOptions {
             description = "The store's keys, as in ~/.aws/credentials.")
     private @Nullable Path credentials;
 
+    @Option(
+            names = "--archive-grace",
+            paramLabel = "S",
+            description = "How long a cell goes on while it cannot reach the archive, and so how long 'cell restore' waits."
+                    + " A cell keeps the value with which its archive began. Default: 86400.")
+    private @Nullable Integer graceS;
+
     @Nullable
     ArchiveChoice choice(Map<String, String> variables) throws IOException {
-        if (url == null && credentials != null) {
-            throw new InvalidInputException("--archive-credentials", "needs the store's URL. Add --archive.");
+        if (url == null && (credentials != null || graceS != null)) {
+            throw new InvalidInputException(
+                    credentials != null ? "--archive-credentials" : "--archive-grace",
+                    "needs the store's URL. Add --archive.");
         }
-        return url == null ? null : ArchiveChoice.of(url, credentials, variables);
+        ArchiveChoice store = url == null ? null : ArchiveChoice.of(url, credentials, variables);
+        return store == null || graceS == null ? store : store.withGraceS(graceS);
     }
 }

@@ -19,9 +19,11 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Require;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.objects.ObjectStore;
+import dev.tollgate.replica.archive.GraceNotes;
 import dev.tollgate.replica.archive.RestoreNotes;
 import dev.tollgate.replica.store.CellArchive;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -34,7 +36,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /**
- * Fences the lost cell, closes its archive, and adds a cell that takes over all that it owned and answers its IDs. Each step
+ * Outwaits the lost cell, fences it, closes its archive, and adds a cell that takes over all that it owned and answers its IDs. Each step
  * finds out whether it has been done, so the command can be run again after any interruption.
  */
 @Command(name = "restore", description = "Rebuilds a lost cell from its archive, as a new generation.")
@@ -54,14 +56,6 @@ final class RestoreCommand extends ClientCommand {
             paramLabel = "SITE",
             description = "More sites for it, besides those of the lost cell.")
     List<String> moreSites = new ArrayList<>();
-
-    @Option(
-            names = "--leases-end-in",
-            paramLabel = "S",
-            description = "Your word that no query of this cell runs for longer than this from now. What the cell owned"
-                    + " waits so long. Default: 86400, the longest lease.")
-    @Nullable
-    Integer leasesEndInS;
 
     @Option(
             names = "--all-cells-lost",
@@ -112,25 +106,43 @@ final class RestoreCommand extends ClientCommand {
 
     /** Returns the version to found the new cell on, or null after a preview. */
     private @Nullable TopologyView restore(TollgateClient client, ObjectStore store, @Nullable TopologyView answered)
-            throws IOException {
+            throws IOException, InterruptedException {
         CellArchive archive = archives.choose(lost, store);
         RestoreNotes notes = new RestoreNotes(store);
+        GraceNotes grace = new GraceNotes(store, archive.prefix());
         List<String> living = answered == null ? List.of() : livingCells(await(client.capacity()));
         TopologyView view =
                 living.isEmpty() ? latestInArchives(store, answered, notes.config(archive)) : await(client.topology());
+        if (accepted) {
+            reopen(living.stream().filter(cell -> allCellsLost || cell.equals(lost)).toList(), store);
+        }
         checkRepeat(view, living, notes.heirsOf(archive), store);
         List<String> fenced = toBeFenced(view, living);
+        List<String> unfenced = fenced.stream().filter(cell -> !view.fencedCells().contains(cell)).toList();
+        GraceWait wait = new GraceWait(store, generationsOf(unfenced, archive, store));
 
         long lastSeq = archive.lastSeq();
         String heir = heirIn(new Estate(view.charter()));
-        ClusterConfig planned =
-                new Amendment(view.charter(), fenced).assign(heir, assignment(view, endOf(archive, lastSeq)));
+        Integer leasesEndInS = GraceWait.leasesEndInS(grace.binding(), unfenced.contains(lost) || grace.isOutwaited());
+        ClusterConfig planned = new Amendment(view.charter(), fenced)
+                .assign(heir, assignment(view, endOf(archive, lastSeq), leasesEndInS));
+        if (accepted && wait.seconds() > 0) {
+            out().line("Waiting %,d s, until %s must have stopped. Keep this running, or the wait begins again."
+                    .formatted(wait.seconds(), String.join(", ", unfenced)));
+            wait.await(() -> answered != null && anyAnswers(client, unfenced));
+            // Much may have changed meanwhile.
+            return restore(client, store, answered == null ? null : askForTopology(client));
+        }
         out().line("The archive of %s ends with event %,d, of %s."
                 .formatted(lost, lastSeq, archive.events(lastSeq - 1, 1).get(0).time()));
         out().lines(CellCommand.Giving.preview(
                 TopologyView.of(view.charter(), true, fenced), new Estate(planned), heir));
         tellOfUnspokenCells(new Estate(planned), fenced, heir);
         if (!accepted) {
+            if (wait.seconds() > 0) {
+                out().line("The restore first waits %,d s, since %s may still run."
+                        .formatted(wait.seconds(), String.join(", ", unfenced)));
+            }
             out().line("Nothing was changed. If " + lost
                     + " can come back, wait for it. If not, add --accept-data-loss.");
             return null;
@@ -143,18 +155,61 @@ final class RestoreCommand extends ClientCommand {
                     notes.close(generation);
                 }
             }
-            Assignment kept = assignment(view, notes.keep(archive, endOf(archive, archive.lastSeq())));
+            Assignment kept = kept(view, archive, notes, grace);
             return TopologyView.of(new Amendment(view.charter(), fenced).assign(heir, kept), true, fenced);
         }
-        await(client.request("POST", "/v1/cells/" + lost + "/fence", null, JsonNode.class));
-        // The cluster may refuse the fence, and the archive must then be as it was.
+        fence(client, store);
         notes.nameHeir(archive, heir);
         notes.close(archive);
         // With the fence, another cell may have come to number the versions, and it may have a later one.
-        view = await(client.topology());
-        String path = "/v1/cells/" + heir + "?base_version=" + view.version();
-        Assignment kept = assignment(view, notes.keep(archive, endOf(archive, archive.lastSeq())));
-        return await(client.request("PUT", path, kept, TopologyView.class));
+        TopologyView latest = await(client.topology());
+        String path = "/v1/cells/" + heir + "?base_version=" + latest.version();
+        return await(client.request("PUT", path, kept(latest, archive, notes, grace), TopologyView.class));
+    }
+
+    /** The cluster refuses the fence if any cell hears the lost one. The archive must then be as it was. */
+    private void fence(TollgateClient client, ObjectStore store) throws IOException {
+        try {
+            await(client.request("POST", "/v1/cells/" + lost + "/fence", null, JsonNode.class));
+        } catch (TollgateException fault) {
+            if (fault.status() == HttpURLConnection.HTTP_BAD_REQUEST) {
+                reopen(List.of(lost), store);
+            }
+            throw fault;
+        }
+    }
+
+    /** Gives those cells their grace back. An interrupted run may have left it withheld. */
+    private void reopen(List<String> cells, ObjectStore store) throws IOException {
+        for (String cell : cells) {
+            for (CellArchive generation : archives.generationsOf(cell, store)) {
+                new RestoreNotes(store).reopen(generation);
+            }
+        }
+    }
+
+    /** Of the lost cell, only the one that is restored. */
+    private List<CellArchive> generationsOf(List<String> cells, CellArchive chosen, ObjectStore store)
+            throws IOException {
+        List<CellArchive> all = new ArrayList<>();
+        for (String cell : cells) {
+            all.addAll(cell.equals(lost) ? List.of(chosen) : archives.generationsOf(cell, store));
+        }
+        return all;
+    }
+
+    private static boolean anyAnswers(TollgateClient client, List<String> cells) {
+        try {
+            return livingCells(await(client.capacity())).stream().anyMatch(cells::contains);
+        } catch (TollgateException silent) {
+            return false;
+        }
+    }
+
+    private Assignment kept(TopologyView view, CellArchive archive, RestoreNotes notes, GraceNotes grace)
+            throws IOException {
+        ArchivedCell history = notes.keep(archive, endOf(archive, archive.lastSeq()));
+        return assignment(view, history, GraceWait.leasesEndInS(grace.binding(), grace.isOutwaited()));
     }
 
     /** A repeat may only finish the first run's work. Founding a cell that has run would let it decide its IDs again. */
@@ -186,13 +241,6 @@ final class RestoreCommand extends ClientCommand {
                     "CELL",
                     "has been restored already, as " + heir
                             + ", which is fenced. Give its sites to another cell with 'cell move'.");
-        } else if (leasesEndInS != null && leasesEndInS != first.leasesEndInS()) {
-            throw new InvalidInputException(
-                    "--leases-end-in",
-                    "was " + first.leasesEndInS() + " when " + lost
-                            + " was restored, and a repeat cannot change it. Leave"
-                            + " it out. To shorten the wait, give it to 'cell move --to " + heir + " --from " + heir
-                            + "'.");
         }
     }
 
@@ -200,16 +248,16 @@ final class RestoreCommand extends ClientCommand {
         return ArchivedCell.of(lost, archive.owner().generation(), archive.branch(), lastSeq);
     }
 
-    /** The word is about the lost cell alone, but what moves also waits for the queries of any other that is fenced. */
+    /** The wait is for the lost cell alone, but what moves also waits for the queries of any other that is fenced. */
     private void tellOfUnspokenCells(Estate planned, List<String> fenced, String heir) {
         List<String> unspoken = fenced.stream()
                 .filter(cell -> !cell.equals(lost)
                         && planned.moves().stream()
                                 .allMatch(move -> move.leasesEndInS(planned.cellIndex(cell)) == Query.MAX_LEASE_S))
                 .toList();
-        if (leasesEndInS != null && !unspoken.isEmpty()) {
+        if (!unspoken.isEmpty()) {
             out().line("What moves also waits a day for the queries of " + String.join(", ", unspoken)
-                    + ". To shorten that, give --leases-end-in when you restore those, or to 'cell move --to " + heir
+                    + ". To shorten that, restore those too, or give --leases-end-in to 'cell move --to " + heir
                     + " --from " + heir + "'.");
         }
     }
@@ -262,7 +310,7 @@ final class RestoreCommand extends ClientCommand {
                 .toList();
     }
 
-    private Assignment assignment(TopologyView view, ArchivedCell history) {
+    private Assignment assignment(TopologyView view, ArchivedCell history, @Nullable Integer leasesEndInS) {
         Estate estate = new Estate(view.charter());
         int cell = estate.cellIndex(lost);
         if (cell == Estate.NONE) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import com.sun.net.httpserver.HttpServer;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientOptions;
+import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.deploy.ClusterFile.Node;
@@ -55,6 +56,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(900)
 class RestoreIT {
     private static final Duration PATIENCE = Duration.ofMinutes(3);
+    private static final int GRACE_S = 15;
     private static final HttpClient HTTP =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
@@ -65,21 +67,23 @@ class RestoreIT {
     void archivedIdsKeepTheirDecisionsThroughTwoRestores() throws Exception {
         try (LocalCluster cluster = LocalCluster.prepare(
                 folder.resolve("cluster"), Options.of(Launch.THREE_SITES).withWan(false), Lifetime.ATTACHED)) {
-            cluster.useArchive(new ArchiveChoice(archiveUrl(), null));
+            cluster.useArchive(new ArchiveChoice(archiveUrl(), null, GRACE_S));
             cluster.start(line -> {});
             try (TollgateClient connected = connect(cluster.nodes().node("a-agent-1"))) {
                 BlockingClient client = connected.blocking();
+                Decision cancelled = client.cancel("cancelled@a").decision();
+                // A lease from before the archive began would be waited for in full.
+                awaitUpload(cluster, "all", client);
                 Decision admitted =
                         client.submit(mostOfA("held@a").withMaxWaitS(120)).decision();
-                Decision cancelled = client.cancel("cancelled@a").decision();
                 assertThat(admitted).isInstanceOf(Decision.Admission.class);
                 awaitUpload(cluster, "all", client);
                 assertThat(restore("all", "--accept-data-loss").expect(2)).contains("still answer");
 
                 String[] oldReplicas = replicasOf("all", cluster);
                 cluster.kill(oldReplicas);
-                assertThat(restore("all").expect(0)).contains("Nothing was changed");
-                assertThat(restore("all", "--accept-data-loss").expect(0)).contains("all-2 is up");
+                assertThat(restore("all").expect(0)).contains("Nothing was changed", "first waits 15 s");
+                assertThat(restore("all", "--accept-data-loss").expect(0)).contains("Waiting 15 s", "all-2 is up");
 
                 assertThat(client.submit(mostOfA("held@a").withMaxWaitS(120)).decision())
                         .isEqualTo(admitted);
@@ -119,13 +123,51 @@ class RestoreIT {
         }
     }
 
+    /** The replicas reach the store through a link, which is then removed. The operator reaches the store, but no node. */
+    @Test
+    void aCellThatRunsOnOutOfReachHasStoppedItsHolderBeforeItIsRestored() throws Exception {
+        Path link = Files.createSymbolicLink(folder.resolve("link"), Files.createDirectory(folder.resolve("archive")));
+        try (LocalCluster cluster = LocalCluster.prepare(
+                folder.resolve("cluster"), Options.of(Launch.THREE_SITES).withWan(false), Lifetime.ATTACHED)) {
+            cluster.useArchive(new ArchiveChoice("file://" + link.resolve("."), null, GRACE_S));
+            cluster.start(line -> {});
+            Node agent = cluster.nodes().node("a-agent-1");
+            try (TollgateClient connected = connect(agent)) {
+                connected.blocking().cancel("cancelled@a");
+                awaitUpload(cluster, "all", connected.blocking());
+                Reservation held = connected.blocking().reserve(mostOfA("held@a").withMaxWaitS(120));
+                assertThat(held.mayRun()).isTrue();
+                Files.delete(link);
+
+                Launch.tollgate(
+                                folder,
+                                "cell",
+                                "restore",
+                                "all",
+                                "--accept-data-loss",
+                                "--url=http://" + Ports.HOST + ":" + Ports.free(),
+                                "--patience=0",
+                                "--cluster-id=" + cluster.charter().clusterId(),
+                                "--archive=" + archiveUrl(),
+                                "--out=join.json")
+                        .expect(0);
+
+                assertThat(held.remaining()).isZero();
+                assertThat(connected.blocking().capacity().cells().get(0).fenced())
+                        .as("the old cell has heard of its restore")
+                        .isFalse();
+                held.abandon();
+            }
+        }
+    }
+
     /** The node stands for a second cell, which has lost sight of the first while a third still hears it. */
     @Test
     void aRefusedFenceLeavesTheArchiveAsItWas() throws Exception {
         ClusterConfig charter;
         try (LocalCluster cluster = LocalCluster.prepare(
                 folder.resolve("cluster"), Options.of(Launch.THREE_SITES).withWan(false), Lifetime.ATTACHED)) {
-            cluster.useArchive(new ArchiveChoice(archiveUrl(), null));
+            cluster.useArchive(new ArchiveChoice(archiveUrl(), null, GRACE_S));
             cluster.start(line -> {});
             try (TollgateClient connected = connect(cluster.nodes().node("a-agent-1"))) {
                 connected.blocking().cancel("cancelled@a");
@@ -180,7 +222,7 @@ class RestoreIT {
     void aRepeatKeepsTheFirstRunsEndAndWaitAndFoundsNoCellThatHasRun() throws Exception {
         try (LocalCluster cluster = LocalCluster.prepare(
                 folder.resolve("cluster"), Options.of(Launch.THREE_SITES).withWan(false), Lifetime.ATTACHED)) {
-            cluster.useArchive(new ArchiveChoice(archiveUrl(), null));
+            cluster.useArchive(new ArchiveChoice(archiveUrl(), null, GRACE_S));
             cluster.start(line -> {});
             Node agent = cluster.nodes().node("a-agent-1");
             try (TollgateClient connected = connect(agent)) {
@@ -198,7 +240,7 @@ class RestoreIT {
                 assertThat(restore("all", "--accept-data-loss").expect(0)).contains("all-2 is up");
                 assertThat(Launch.onCluster(folder, "cell", "restore", "all", "--leases-end-in=9", "--accept-data-loss")
                                 .expect(2))
-                        .contains("was 2 when all was restored");
+                        .contains("Unknown option");
 
                 awaitUpload(cluster, "all-2", connected.blocking());
                 cluster.kill(replicasOf("all-2", cluster));
@@ -233,7 +275,7 @@ class RestoreIT {
                 : Stream.of("--patience=180");
         return Launch.onCluster(
                 folder,
-                Stream.of(Stream.of("cell", "restore", "--leases-end-in=2"), patience, Stream.of(arguments))
+                Stream.of(Stream.of("cell", "restore"), patience, Stream.of(arguments))
                         .flatMap(words -> words)
                         .toArray());
     }

@@ -4,12 +4,14 @@ import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Parts;
 import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Capability;
 
 /** Logs how far the archive has come, which lets the replicas delete their copies. */
 final class ArchiveLog {
     private final LeaderContext context;
     private long proposedSeq;
+    private boolean toldOfBinding;
 
     ArchiveLog(LeaderContext context) {
         this.context = context;
@@ -19,6 +21,17 @@ final class ArchiveLog {
 
     void register(Parts parts) {
         parts.at(Parts.Moment.SWEEP, this::logUploads);
+        parts.at(Parts.Moment.SWEEP, this::tellOfBinding);
+    }
+
+    /** The first mark binds the cell to its grace, which an older lease may outlast. */
+    private void tellOfBinding() {
+        LedgerView ledger = context.states().ledger();
+        if (!toldOfBinding && ledger.progress().archived() != null) {
+            toldOfBinding = true;
+            long leftMs = Math.max(0, context.leases().lastDeadlineMs() - ledger.clockMs());
+            context.outbox().boundByGrace((int) Math.ceil(leftMs / 1000.0));
+        }
     }
 
     /**

@@ -28,6 +28,10 @@ public final class Jurisdiction {
     private static final Answer REPLACED =
             new Answer.Gone("The ID's cell has been restored as another. Ask a node that knows of the restore.");
 
+    private static final Answer NO_GRACE = new Answer.Unavailable(
+            "It cannot tell whether it has been restored elsewhere: its archive has been out of reach for its whole grace, or"
+                    + " a restore has begun. Mend the archive. To call a restore off, repeat it while the cell answers.");
+
     private final Outbox outbox;
     private final ResourceStates states;
     private final RollbackDetector rollbacks;
@@ -60,7 +64,15 @@ public final class Jurisdiction {
                         || request instanceof Request.Fence)) {
             return MIGRATING;
         }
+        if (request instanceof Request.OfId && !view.fenced(view.cell()) && graceLeftS(view, outbox) <= 0) {
+            return NO_GRACE;
+        }
         return request instanceof Request.OfId about ? obstacle(about.id(), view) : null;
+    }
+
+    /** A cell with no archive cannot be restored, and so needs no grace. */
+    static double graceLeftS(LedgerView view, Outbox outbox) {
+        return view.progress().archived() == null ? Double.POSITIVE_INFINITY : outbox.graceLeftS();
     }
 
     private static @Nullable Answer obstacle(String id, LedgerView view) {

@@ -205,7 +205,8 @@ public final class Promises {
 
     private QueryRecord limited(QueryRecord record, double safeS) {
         Decision.Admission admission = (Decision.Admission) record.decision();
-        double remainingS = Math.min(remainingS(record), Math.floor(safeS * 1000) / 1000);
+        double graceS = Jurisdiction.graceLeftS(states.ledger(), context.outbox()) * (1 - Ledger.HOLDER_CLOCK_ERROR);
+        double remainingS = Math.min(remainingS(record), Math.floor(Math.min(safeS, graceS) * 1000) / 1000);
         Lease lease = requireNonNull(record.lease());
         return new QueryRecord(
                 admission,

@@ -58,6 +58,14 @@ public final class LiveLeases {
         return Collections.unmodifiableCollection(byId.values());
     }
 
+    /** The lease time by which all have run out unless they are renewed, the replaced ones too. */
+    public long lastDeadlineMs() {
+        return Stream.concat(byId.values().stream(), replaced.values().stream().map(ReplacedLease::lease))
+                .mapToLong(HeldLease::deadlineMs)
+                .max()
+                .orElse(0);
+    }
+
     public Pins pins() {
         return pins;
     }

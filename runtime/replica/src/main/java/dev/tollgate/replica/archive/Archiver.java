@@ -54,6 +54,8 @@ public final class Archiver implements AutoCloseable {
     private final ArchiveHealth health;
     private final Path scratch;
     private final RestoreNotes notes;
+    private final Grace grace;
+    private final int graceS;
     private final LocalCopies copies;
     private final Supplier<@Nullable LedgerView> ledger;
     private final ExecutorService threads = Executors.newCachedThreadPool(Threads.named("archiver"));
@@ -62,6 +64,7 @@ public final class Archiver implements AutoCloseable {
     private volatile long waitsUntilMs = Long.MAX_VALUE;
     private boolean compared;
     private boolean keepsCopies;
+    private boolean bindingNoted;
     private long listAtMs;
     private long checkAtMs;
     private long recheckAtMs;
@@ -78,7 +81,11 @@ public final class Archiver implements AutoCloseable {
             Consensus consensus,
             WholeHistory history,
             Supplier<@Nullable LedgerView> ledger,
-            Path scratch) {
+            Path scratch,
+            Grace grace,
+            int graceS) {
+        this.grace = grace;
+        this.graceS = graceS;
         this.ledger = ledger;
         notes = new RestoreNotes(store);
         copies = new LocalCopies(store, scratch.resolve("again"));
@@ -94,6 +101,7 @@ public final class Archiver implements AutoCloseable {
                 .forEach(step -> threads.execute(() -> repeat(step)));
         threads.execute(() -> repeat(this::notePauses));
         threads.execute(() -> repeat(this::lookForMark));
+        threads.execute(() -> repeat(this::renewGrace));
     }
 
     /** False at first, until this replica has held its log against the archive. */
@@ -136,6 +144,31 @@ public final class Archiver implements AutoCloseable {
             }
         }
         return LOOK_EVERY_MS;
+    }
+
+    /** Followers look too: a new leader then has its grace already, and so has one that alone cannot reach the store. */
+    private long renewGrace() {
+        LogStanding log = consensus.standing();
+        if (log == null || log.owner().generation() == Terms.NO_STAMP) {
+            return LOOK_EVERY_MS;
+        }
+        grace.recall(log.prefix());
+        try {
+            return grace.look(new GraceNotes(store, log.prefix()), log.prefix());
+        } catch (IOException down) {
+            // The leader's uploads report that.
+            return RETRY_MS;
+        }
+    }
+
+    /** False until the log binds the cell to its grace. The newest events wait for that, so that whatever has them can be restored. */
+    private boolean noteBinding(CellArchive archive) throws IOException {
+        Integer earlierLeasesS = grace.earlierLeasesS();
+        if (!bindingNoted && earlierLeasesS != null) {
+            new GraceNotes(store, archive.prefix()).bind(earlierLeasesS);
+            bindingNoted = true;
+        }
+        return bindingNoted;
     }
 
     private @Nullable Session current() {
@@ -184,6 +217,12 @@ public final class Archiver implements AutoCloseable {
             return begin(term, log, applied) ? 0 : RETRY_MS;
         }
         notes.save(now.archive, applied);
+        if (!noteBinding(now.archive)) {
+            if (applied.progress().undigestedEvents() > 0) {
+                health.awaitsAgreement();
+            }
+            return LOOK_EVERY_MS;
+        }
         long dueMs = listAtMs;
         // A store that fails now may come back without its newest objects.
         listAtMs = beganMs;
@@ -241,6 +280,12 @@ public final class Archiver implements AutoCloseable {
         }
         writer.begin();
         notes.save(archive, applied);
+        GraceNotes graceNotes = new GraceNotes(store, archive.prefix());
+        int inForceS = graceNotes.propose(graceS);
+        if (inForceS != graceS) {
+            LOG.warn("The cell keeps the grace of {} s with which its archive began, and not {} s.", inForceS, graceS);
+        }
+        grace.look(graceNotes, archive.prefix());
         listAtMs = Monotonic.millis() + LIST_AGAIN_MS;
         session = new Session(term, archive, writer);
         return true;

@@ -75,9 +75,18 @@ public final class RestoreNotes {
     }
 
     public void close(CellArchive archive) throws IOException {
+        new GraceNotes(store, archive.prefix()).withhold();
         putOnce(
                 archive.prefix() + CLOSED,
                 "This generation has been restored as another cell.\n".getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Calls off a restore that has not come to its fence. */
+    public void reopen(CellArchive archive) throws IOException {
+        look(archive.prefix());
+        if (!closed) {
+            new GraceNotes(store, archive.prefix()).lift();
+        }
     }
 
     /**
@@ -149,6 +158,10 @@ public final class RestoreNotes {
     }
 
     private void putOnce(String key, byte[] bytes) throws IOException {
+        putOnce(store, key, bytes);
+    }
+
+    static void putOnce(ObjectStore store, String key, byte[] bytes) throws IOException {
         try {
             store.putIfAbsent(key, Payload.of(bytes));
         } catch (StoreException fault) {

@@ -68,6 +68,14 @@ public final class Consensus implements AutoCloseable {
         /** By what this replica has applied. */
         boolean has(Capability capability);
 
+        /** How much longer the cell may go on without its archive, as far as this replica knows. */
+        default long graceLeftMs() {
+            return 0;
+        }
+
+        /** Another replica's figure, which it gave after that monotonic time. */
+        default void heardOfGrace(long askedMs, long leftMs) {}
+
         /** The replica cannot go on, and must be closed. */
         void failed(Throwable cause);
     }

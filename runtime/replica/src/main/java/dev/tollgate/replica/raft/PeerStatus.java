@@ -35,6 +35,7 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
      * @param resting it is ailing, or was too slow as the leader, and does not want the lead back yet
      * @param vitals null from release 0.5.0 or earlier
      * @param lineup null in a cell that has never had standbys
+     * @param graceLeftMs how much longer the cell may go on without its archive. Null from release 0.5.0.
      */
     record Details(
             boolean leads,
@@ -54,7 +55,8 @@ record PeerStatus(long incarnation, long term, Position last, boolean current, D
             boolean brisk,
             boolean resting,
             @Nullable Vitals vitals,
-            @Nullable StoredLineup lineup) {}
+            @Nullable StoredLineup lineup,
+            @Nullable Long graceLeftMs) {}
 
     /**
      * How far the restart rule lets it take part.

@@ -161,6 +161,10 @@ public record DataFolder(Path root, Identity identity) {
         return root.resolve("other-sites.smile");
     }
 
+    public Path graceFile() {
+        return root.resolve("grace.json");
+    }
+
     Path foundingFile() {
         return root.resolve("founding.json");
     }

@@ -2,6 +2,7 @@ package dev.tollgate.simulation.faults;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.ledger.Fences;
 import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;
@@ -22,6 +23,7 @@ final class Restores {
     static final String ARCHIVED = "an archived ID was answered after a restore";
     static final String LOST = "an old ID got 410 after a restore";
     static final String CAME_BACK = "an old generation came back, and was fenced";
+    static final String OUTWAITED = "an old generation ran on, and was outwaited";
     static final String ONLY_CELL = "the only cell was restored";
 
     private static final int LONGEST_LEASE_S = 12;
@@ -48,7 +50,7 @@ final class Restores {
         scheduler = world.scheduler();
     }
 
-    void strike() {
+    void strike(boolean outwaits) {
         for (int rounds = dice.between(1, 3); rounds > 0; rounds--) {
             new EveryQueryEnds(world, calls).await();
             Estate estate = operator.known();
@@ -58,7 +60,12 @@ final class Restores {
                                     site -> estate.site(estate.siteIndex(site)).state() != Site.State.RETIRED))
                     .toList();
             if (!withSites.isEmpty()) {
-                loseAndRestore(dice.chance(0.5) ? withSites.get(withSites.size() - 1) : dice.pick(withSites));
+                ReplicaGroup lost = dice.chance(0.5) ? withSites.get(withSites.size() - 1) : dice.pick(withSites);
+                if (outwaits) {
+                    outwaitAndRestore(lost);
+                } else {
+                    loseAndRestore(lost);
+                }
             }
         }
     }
@@ -75,15 +82,7 @@ final class Restores {
         } else {
             lost.stop();
         }
-        int cells = world.groups().size();
-        operator.restore(lost, archive, LONGEST_LEASE_S + (runsOn ? LONGEST_CUT_S + 1 : 0));
-        for (long deadline = scheduler.now() + TO_RESTORE; operator.known().cellCount() == cells; ) {
-            if (scheduler.now() > deadline) {
-                throw new Violation(this, "cell " + lost.cell() + " is never restored");
-            }
-            load(lost, Scheduler.SECOND / 4);
-        }
-        ReplicaGroup heir = world.group(cells);
+        ReplicaGroup heir = restore(lost, archive, LONGEST_LEASE_S + (runsOn ? LONGEST_CUT_S + 1 : 0));
         if (runsOn) {
             load(lost, dice.span(0.01, LONGEST_CUT_S - 1));
             comeBack(lost, alone);
@@ -93,6 +92,38 @@ final class Restores {
         }
         scheduler.after(dice.span(0.1, 20), () -> elections.hold(heir));
         load(heir, 25 * Scheduler.SECOND);
+    }
+
+    /** The old cell renews leases until its grace is over. The heir waits for nothing. */
+    private void outwaitAndRestore(ReplicaGroup lost) {
+        lost.archive().uploadUpTo(lost.books().progress().archivedSeq());
+        load(lost, 2 * Scheduler.SECOND);
+        ArchivedCell archive =
+                ArchivedCell.of(lost.name(), lost.cell(), 0, lost.books().lastSeq());
+        int graceS = dice.between(LONGEST_LEASE_S, 2 * LONGEST_LEASE_S);
+        lost.archive().withholdGrace(graceS * Scheduler.SECOND);
+        setCutOff(lost, true);
+        load(lost, Fences.runOutAtMs(0, graceS) * Scheduler.MILLISECOND);
+        ReplicaGroup heir = restore(lost, archive, 0);
+        for (int turns = 0; turns < 10; turns++) {
+            load(lost, Scheduler.SECOND);
+            load(heir, Scheduler.SECOND);
+        }
+        count.accept(OUTWAITED);
+        lost.stop();
+    }
+
+    /** Returns the new generation. */
+    private ReplicaGroup restore(ReplicaGroup lost, ArchivedCell archive, int leasesEndInS) {
+        int cells = world.groups().size();
+        operator.restore(lost, archive, leasesEndInS);
+        for (long deadline = scheduler.now() + TO_RESTORE; operator.known().cellCount() == cells; ) {
+            if (scheduler.now() > deadline) {
+                throw new Violation(this, "cell " + lost.cell() + " is never restored");
+            }
+            load(lost, Scheduler.SECOND / 4);
+        }
+        return world.group(cells);
     }
 
     /** It ignores the gossip of a cell that it has never heard of, so with no other cell only its archive can tell it. */

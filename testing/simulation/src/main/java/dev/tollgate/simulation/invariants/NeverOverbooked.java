@@ -139,9 +139,12 @@ public final class NeverOverbooked implements Invariant {
                 : 0;
     }
 
-    /** A stopped cell releases nothing, but its holders cannot renew, and so must stop. */
+    /** A stopped cell releases nothing, but its holders cannot renew, and so must stop. Nor can those of one that is outwaited. */
     private boolean mayStillRun(Live admission) {
         ReplicaGroup home = world.group(admission.cell);
+        if (home.archive().graceIsOver()) {
+            return promisedUntil.getOrDefault(admission.id, 0L) > world.scheduler().now();
+        }
         return !home.isStopped() || world.scheduler().now() <= home.stoppedAt() + Scheduler.micros(admission.leaseS);
     }
 }

@@ -51,7 +51,7 @@ final class Restoration {
     /** The audit sees an overlap if the site is given out while the old generation's last holder may still run. */
     static void play(Stage stage) throws IOException, InterruptedException {
         Restoration play = new Restoration(stage);
-        stage.cluster.useArchive(new ArchiveChoice("file://" + play.archive(), null));
+        stage.cluster.useArchive(new ArchiveChoice("file://" + play.archive(), null, Successions.LEASE_S));
         String heldId = play.takeMostOfTheSite(play.site).record().id();
         stage.pass(UPLOAD_S + 5);
         long lostUs = ClientClock.micros();
@@ -122,7 +122,6 @@ final class Restoration {
                                 .get(0)
                                 .url(),
                 "--archive=file://" + archive(),
-                "--leases-end-in=" + Successions.LEASE_S,
                 "--out=" + founding));
         return new ProcessBuilder(command)
                 .redirectErrorStream(true)

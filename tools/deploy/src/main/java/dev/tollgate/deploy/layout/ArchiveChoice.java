@@ -19,14 +19,24 @@ import org.jspecify.annotations.Nullable;
  * The archive that an operator has asked for. A kit or a local cluster keeps it in two files, so that the keys stand in no configuration.
  *
  * @param credentials the text of a credentials file, or null for a folder
+ * @param graceS as in {@link NodeConfig.Archive}
  */
-public record ArchiveChoice(String url, @Nullable String credentials) {
+public record ArchiveChoice(String url, @Nullable String credentials, @Nullable Integer graceS) {
     /** It holds the {@link #setting}. */
     public static final String FILE = "archive.json";
     /** It lies beside each replica's configuration. */
     public static final String CREDENTIALS_FILE = "archive.credentials";
 
     private static final String FOLDER = "file://";
+
+    public ArchiveChoice(String url, @Nullable String credentials) {
+        this(url, credentials, null);
+    }
+
+    public ArchiveChoice withGraceS(int seconds) {
+        NodeConfig.Archive.checkGrace("--archive-grace", seconds);
+        return new ArchiveChoice(url, credentials, seconds);
+    }
 
     /** An S3 URL with no options takes its endpoint and region from AWS's variables, and likewise the keys if no file is given. */
     public static ArchiveChoice of(String url, @Nullable Path credentialsFile, Map<String, String> variables)
@@ -77,7 +87,7 @@ public record ArchiveChoice(String url, @Nullable String credentials) {
     }
 
     public NodeConfig.Archive setting() {
-        return new NodeConfig.Archive(url, credentials == null ? null : CREDENTIALS_FILE);
+        return new NodeConfig.Archive(url, credentials == null ? null : CREDENTIALS_FILE, graceS);
     }
 
     public Optional<Path> folder() {

@@ -16,13 +16,29 @@ public final class SimulatedArchive {
     private static final int MISTAKEN_ONE_IN = 5;
 
     private final StampedHistory history;
+    private final LongSupplier clock;
     private final Set<String> knownAbsent = new HashSet<>();
     private @Nullable ArchiveMark uploaded;
+    private long graceEndsAt = Scheduler.NEVER;
     private boolean down;
     private boolean mistaking;
 
-    SimulatedArchive(StampedHistory history) {
+    SimulatedArchive(StampedHistory history, LongSupplier clock) {
         this.history = history;
+        this.clock = clock;
+    }
+
+    /** From now on no replica gets more grace, and each has that much left. */
+    public void withholdGrace(long leftMicros) {
+        graceEndsAt = clock.getAsLong() + leftMicros;
+    }
+
+    public boolean graceIsOver() {
+        return clock.getAsLong() >= graceEndsAt;
+    }
+
+    double graceLeftS() {
+        return Math.max(0, graceEndsAt - clock.getAsLong()) / (double) Scheduler.SECOND;
     }
 
     public void uploadUpTo(long seq) {

@@ -45,6 +45,11 @@ public interface Tampering {
         return true;
     }
 
+    /** How much of its grace a leader takes to be left. */
+    default double graceLeftS(double seconds) {
+        return seconds;
+    }
+
     default Snapshot restored(Snapshot snapshot) {
         return snapshot;
     }

@@ -1,0 +1,150 @@
+package dev.tollgate.replica;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.objects.ObjectStore;
+import dev.tollgate.replica.archive.GraceNotes;
+import dev.tollgate.replica.store.DataFolder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A cell goes on without its archive for its grace, and no longer. */
+class ArchiveGraceTest {
+    private static final int SHORT_S = 10;
+    private static final Request LONG_LEASE = new Request.Submit(Samples.query("q").withLeaseS(3600), 10_000);
+
+    @TempDir
+    Path root;
+
+    private ObjectStore store;
+
+    @BeforeEach
+    void open() throws IOException {
+        store = ObjectStore.open("file://" + Files.createDirectory(folder()), null);
+    }
+
+    @AfterEach
+    void close() {
+        store.close();
+    }
+
+    @Test
+    void neitherAnEmptyStoreNorARestartGivesItMoreGrace() throws Exception {
+        try (TestCell cell = cell().archivingIn(folder(), SHORT_S).startAll()) {
+            awaitBinding();
+            assertThat(remainingS(cell.ask(LONG_LEASE))).isLessThan(SHORT_S);
+
+            Files.move(folder(), root.resolve("away"));
+            Files.createDirectory(folder());
+            awaitRefusal(cell);
+            cell.stopAll();
+            cell.startAll().leader();
+            assertThat(IntStream.range(0, 3).mapToObj(replica -> cell.ask(replica, new Request.Renew("q"))))
+                    .allMatch(Answer.Unavailable.class::isInstance);
+            awaitRefusal(cell);
+
+            Files.move(root.resolve("away"), folder(), StandardCopyOption.ATOMIC_MOVE);
+            assertThat(cell.ask(new Request.Renew("q"))).isInstanceOf(Answer.Recorded.class);
+        }
+    }
+
+    @Test
+    void aRestoreThatIsCalledOffLetsItGoOn() throws Exception {
+        try (TestCell cell = cell().archivingIn(folder(), SHORT_S).startAll()) {
+            GraceNotes notes = awaitBinding();
+            cell.ask(LONG_LEASE);
+            String mark = notes.withhold();
+            awaitRefusal(cell);
+
+            notes.lift();
+
+            assertThat(cell.ask(new Request.Renew("q"))).isInstanceOf(Answer.Recorded.class);
+            notes.withhold();
+            notes.noteOutwaited(mark);
+            assertThat(notes.isOutwaited()).as("by a wait that was interrupted").isFalse();
+        }
+    }
+
+    @Test
+    void theArchiveKnowsOfAnOlderLeaseAndKeepsItsFirstGrace() throws Exception {
+        try (TestCell cell = cell().startAll()) {
+            cell.ask(LONG_LEASE);
+            cell.stopAll();
+            cell.archivingIn(folder(), 600).startAll();
+            GraceNotes notes = awaitBinding();
+            assertThat(requireNonNull(notes.binding()).earlierLeasesS()).isBetween(3400, 3600);
+
+            cell.stopAll();
+            cell.archivingIn(folder(), 3000).startAll();
+
+            assertThat(remainingS(cell.ask(new Request.Renew("q")))).isBetween(400.0, 600.0);
+            assertThat(requireNonNull(notes.binding()).graceS()).isEqualTo(600);
+        }
+    }
+
+    /** The file of a machine that has rebooted counts for nothing. */
+    @Test
+    void replicasThatHaveRebootedGetTheirGraceFromOneThatHasNot() throws Exception {
+        try (TestCell cell = cell().archivingIn(folder()).startAll()) {
+            awaitBinding();
+            cell.ask(LONG_LEASE);
+            cell.awaitAgreement();
+            Path kept = DataFolder.existing(cell.folder(2)).graceFile();
+            TestCell.awaitTrue(() -> Files.exists(kept));
+            cell.stopAll();
+            Files.move(folder(), root.resolve("away"));
+            for (int replica : List.of(0, 1)) {
+                Files.deleteIfExists(DataFolder.existing(cell.folder(replica)).graceFile());
+            }
+
+            cell.startAll();
+
+            assertThat(remainingS(cell.ask(new Request.Renew("q")))).isGreaterThan(3500);
+        }
+    }
+
+    private TestCell cell() throws IOException {
+        return new TestCell(root, 3, TestCell.SMALL, 0);
+    }
+
+    private Path folder() {
+        return root.resolve("store");
+    }
+
+    private GraceNotes awaitBinding() {
+        TestCell.awaitTrue(() -> !generationsWithABinding().isEmpty());
+        return new GraceNotes(store, generationsWithABinding().get(0));
+    }
+
+    private List<String> generationsWithABinding() {
+        try {
+            return store.listAll("").stream()
+                    .filter(object -> object.key().endsWith("grace/binding.json"))
+                    .map(object -> object.key().replace("grace/binding.json", ""))
+                    .toList();
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+
+    private static void awaitRefusal(TestCell cell) {
+        TestCell.awaitTrue(() -> cell.ask(cell.leader(), new Request.Renew("q")) instanceof Answer.Unavailable refusal
+                && refusal.toString().contains("grace"));
+    }
+
+    private static double remainingS(Answer answer) {
+        return requireNonNull(((Answer.Recorded) answer).record().lease()).remainingS();
+    }
+}
