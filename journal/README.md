@@ -48,6 +48,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [When a superseded promise ends](superseded-promises.md)
 - [Ownership that can move](ownership.md)
 - [Restoring a cell as a new generation](restore.md)
+- [A cell's grace: how a restore knows that the old cell has stopped](grace.md)
 - [Recovering from an overload, and losses near the peak](overload.md)
 - [The feature level](feature-level.md)
 - [Old data migrates once](old-data-migrates-once.md)

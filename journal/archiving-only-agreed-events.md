@@ -37,7 +37,7 @@ The first test planted its difference between the ledger and the disk, and expec
 
 ## Left open
 
-A leader whose events are changed on their way to its disk uploads them first. The followers then refuse to delete theirs, and say so, but an operator must remove the object.
+A leader whose events are changed on their way to its disk uploads them first. The followers then refuse to delete theirs, and say so, but an operator must remove the object ([NEW3240](bugs/bug-NEW3240-leader-archives-a-changed-event.md)).
 
 ## Tests
 

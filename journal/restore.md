@@ -26,7 +26,7 @@ Such a lease may have been completed in the lost seconds, or its holder may stil
 
 - `expired` at once tells a watcher that the holder has stopped, while it is still promised time. That is now a planted bug.
 - 410 hides a decision that the archive has.
-- `held` with no time, and `expired` once the new cell has waited `--leases-end-in`, was chosen.
+- `held` with no time, and `expired` once the new cell has waited for old queries, was chosen. That wait was an option, until the [grace](grace.md) replaced it.
 
 The simulation's eighth seed found a fault in it: after a second restore, lease time starts again, and an expired lease was no longer expired. The third generation cannot know what the second had said, so it gives 503 until the time has passed again.
 
@@ -34,7 +34,7 @@ The simulation's eighth seed found a fault in it: after a second restore, lease 
 
 I first thought that gossip would tell it of its fence, as it does after `fence`. It does not, in two cases. `configure --join` takes fenced replicas out of every node's peers and revokes their certificates.
 And an only cell ignores gossip from a cell that it has never heard of. So the restore also leaves a mark in the archive, which the leader looks for before each upload, and each replica at its start, every second, and [after a pause](bugs/bug-NEW720-woken-cell-renews.md).
-Agents also stop answering its probes. A cell that reaches nothing but its own clients cannot be told, unless cells stop whenever their archive is down.
+Agents also stop answering its probes. A cell that reaches nothing but its own clients cannot be told, so it stops by itself when its [grace](grace.md) ends.
 
 ## Tests
 

@@ -13,7 +13,7 @@ It has live deadlines, preemptible and rigid work, nested limits, archives in ob
 
 ## Its own open bugs
 
-- A restore can overbook if the old cell runs on and the operator shortens its wait. `--leases-end-in` also shortens the wait for every other fenced cell.
+- A restore can overbook if the old cell runs on and the operator shortens its wait ([GR1](bugs/bug-GR1-restore-of-a-cell-that-runs-on.md)). `--leases-end-in` also shortens the wait for every other fenced cell.
 - After a busy leader's loss the p99 wait was 27 s. A later change brought it to 8 to 10.5 s, with a worse early median. At 70% of the peak, long waits last over 12 s.
 - In `faults added` a holder lost its lease, probably by the emulator's restart ([FL2](bugs/bug-FL2-extend-cuts-the-wan.md)). `archive-s3` failed once, with no known cause.
 - Under overload, Spark moved 8 to 10 times the bytes.

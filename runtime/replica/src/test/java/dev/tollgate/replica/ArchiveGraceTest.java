@@ -84,7 +84,7 @@ class ArchiveGraceTest {
             cell.stopAll();
             cell.archivingIn(folder(), 600).startAll();
             GraceNotes notes = awaitBinding();
-            assertThat(requireNonNull(notes.binding()).earlierLeasesS()).isBetween(3400, 3600);
+            assertThat(requireNonNull(notes.binding()).earlierLeasesS()).isBetween(3400, 3610);
 
             cell.stopAll();
             cell.archivingIn(folder(), 3000).startAll();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.testing.KnownBug;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Ledger;
@@ -17,6 +18,7 @@ import dev.tollgate.model.QueryRecord;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.raft.Duty;
+import dev.tollgate.replica.store.CellArchive;
 import dev.tollgate.replica.store.CheckpointForgery;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
@@ -182,6 +184,39 @@ class PartingTest {
             try (ObjectStore objects = ObjectStore.open("file://" + store, null)) {
                 assertThat(objects.listAll("").stream().filter(one -> one.key().matches(".*/segments/\\d+-1-.*")))
                         .hasSize(1);
+            }
+        }
+    }
+
+    @Test
+    @KnownBug("NEW3240")
+    void aLeadersChangedEventsStayOutOfTheArchive() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)
+                .archivingIn(root.resolve("store"))
+                .startAll()) {
+            cell.awaitAgreement();
+            int leader = cell.leader();
+            cell.mayPart.add(leader);
+            recordEveryEndingAsCancelled(cell.get(leader));
+            List<QueryRecord> settled = new ArrayList<>();
+            TestCell.awaitTrue(() -> {
+                settled.addAll(cell.settle("q" + settled.size() + "-", 1));
+                return IntStream.range(0, 3)
+                        .allMatch(replica -> cell.get(replica).historySize().archivedIds() >= 50);
+            });
+
+            cell.stop(leader);
+
+            Answer.Recorded answer = (Answer.Recorded) cell.ask(new Request.Get("q0-0"));
+            assertThat(answer.record().lease().state()).isEqualTo(Lease.State.COMPLETED);
+            try (ObjectStore store = ObjectStore.open("file://" + root.resolve("store"), null)) {
+                String key = store.listAll("").get(0).key();
+                CellArchive archive = CellArchive.find(store, key.substring(0, key.indexOf('/')), "eu").get(0);
+                assertThat(archive.events(0, 100))
+                        .as("what a restore would read")
+                        .filteredOn(event -> event instanceof Event.Release release && release.id().equals("q0-0"))
+                        .extracting(event -> ((Event.Release) event).cause())
+                        .containsExactly(Lease.State.COMPLETED);
             }
         }
     }
