@@ -23,7 +23,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** A cell goes on without its archive for its grace, and no longer. */
 class ArchiveGraceTest {
     private static final int SHORT_S = 10;
-    private static final Request LONG_LEASE = new Request.Submit(Samples.query("q").withLeaseS(3600), 10_000);
+    private static final Request LONG_LEASE =
+            new Request.Submit(Samples.query("q").withLeaseS(3600), 10_000);
 
     @TempDir
     Path root;

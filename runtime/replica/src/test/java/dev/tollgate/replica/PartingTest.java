@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
-import dev.tollgate.testing.KnownBug;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Ledger;
@@ -22,6 +21,7 @@ import dev.tollgate.replica.store.CellArchive;
 import dev.tollgate.replica.store.CheckpointForgery;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -211,10 +211,12 @@ class PartingTest {
             assertThat(answer.record().lease().state()).isEqualTo(Lease.State.COMPLETED);
             try (ObjectStore store = ObjectStore.open("file://" + root.resolve("store"), null)) {
                 String key = store.listAll("").get(0).key();
-                CellArchive archive = CellArchive.find(store, key.substring(0, key.indexOf('/')), "eu").get(0);
+                CellArchive archive = CellArchive.find(store, key.substring(0, key.indexOf('/')), "eu")
+                        .get(0);
                 assertThat(archive.events(0, 100))
                         .as("what a restore would read")
-                        .filteredOn(event -> event instanceof Event.Release release && release.id().equals("q0-0"))
+                        .filteredOn(event -> event instanceof Event.Release release
+                                && release.id().equals("q0-0"))
                         .extracting(event -> ((Event.Release) event).cause())
                         .containsExactly(Lease.State.COMPLETED);
             }

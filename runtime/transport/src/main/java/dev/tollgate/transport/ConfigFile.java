@@ -170,7 +170,8 @@ public final class ConfigFile {
                 config.standbys(),
                 archive == null || archive.credentialsFile() == null
                         ? archive
-                        : new NodeConfig.Archive(archive.url(), beside(file, archive.credentialsFile()), archive.graceS()));
+                        : new NodeConfig.Archive(
+                                archive.url(), beside(file, archive.credentialsFile()), archive.graceS()));
     }
 
     private static String beside(Path file, String path) {

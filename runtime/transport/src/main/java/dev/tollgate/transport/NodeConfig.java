@@ -188,7 +188,9 @@ public record NodeConfig(
      * @param graceS how long the cell goes on while it cannot reach the archive, and so how long its restore waits
      */
     public record Archive(
-            String url, @Nullable String credentialsFile, @Nullable Integer graceS) {
+            String url,
+            @Nullable String credentialsFile,
+            @Nullable Integer graceS) {
         private static final int SHORTEST_GRACE_S = 10;
         private static final int LONGEST_GRACE_S = 86_400;
 

@@ -31,8 +31,9 @@ final class ArchiveOptions {
     @Option(
             names = "--archive-grace",
             paramLabel = "S",
-            description = "How long a cell goes on while it cannot reach the archive, and so how long 'cell restore' waits."
-                    + " A cell keeps the value with which its archive began. Default: 86400.")
+            description =
+                    "How long a cell goes on while it cannot reach the archive, and so how long 'cell restore' waits."
+                            + " A cell keeps the value with which its archive began. Default: 86400.")
     private @Nullable Integer graceS;
 
     @Nullable

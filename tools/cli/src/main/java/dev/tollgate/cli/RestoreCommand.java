@@ -114,11 +114,17 @@ final class RestoreCommand extends ClientCommand {
         TopologyView view =
                 living.isEmpty() ? latestInArchives(store, answered, notes.config(archive)) : await(client.topology());
         if (accepted) {
-            reopen(living.stream().filter(cell -> allCellsLost || cell.equals(lost)).toList(), store);
+            reopen(
+                    living.stream()
+                            .filter(cell -> allCellsLost || cell.equals(lost))
+                            .toList(),
+                    store);
         }
         checkRepeat(view, living, notes.heirsOf(archive), store);
         List<String> fenced = toBeFenced(view, living);
-        List<String> unfenced = fenced.stream().filter(cell -> !view.fencedCells().contains(cell)).toList();
+        List<String> unfenced = fenced.stream()
+                .filter(cell -> !view.fencedCells().contains(cell))
+                .toList();
         GraceWait wait = new GraceWait(store, generationsOf(unfenced, archive, store));
 
         long lastSeq = archive.lastSeq();

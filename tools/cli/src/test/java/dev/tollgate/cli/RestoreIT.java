@@ -135,7 +135,8 @@ class RestoreIT {
             try (TollgateClient connected = connect(agent)) {
                 connected.blocking().cancel("cancelled@a");
                 awaitUpload(cluster, "all", connected.blocking());
-                Reservation held = connected.blocking().reserve(mostOfA("held@a").withMaxWaitS(120));
+                Reservation held =
+                        connected.blocking().reserve(mostOfA("held@a").withMaxWaitS(120));
                 assertThat(held.mayRun()).isTrue();
                 Files.delete(link);
 

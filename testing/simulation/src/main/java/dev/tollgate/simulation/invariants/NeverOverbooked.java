@@ -143,7 +143,8 @@ public final class NeverOverbooked implements Invariant {
     private boolean mayStillRun(Live admission) {
         ReplicaGroup home = world.group(admission.cell);
         if (home.archive().graceIsOver()) {
-            return promisedUntil.getOrDefault(admission.id, 0L) > world.scheduler().now();
+            return promisedUntil.getOrDefault(admission.id, 0L)
+                    > world.scheduler().now();
         }
         return !home.isStopped() || world.scheduler().now() <= home.stoppedAt() + Scheduler.micros(admission.leaseS);
     }

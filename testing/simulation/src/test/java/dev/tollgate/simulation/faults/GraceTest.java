@@ -57,7 +57,8 @@ class GraceTest {
         ReplicaGroup old = archiving(regions);
         assertThat(regions.ownerOf(Resource.coreQuotaName("t"))).isNotEqualTo(Regions.EU);
         regions.stage.runFor(10);
-        String id = regions.admit(regions.pinned(Regions.EU, "eu1", 10).withTenant("t").withLeaseS(20));
+        String id = regions.admit(
+                regions.pinned(Regions.EU, "eu1", 10).withTenant("t").withLeaseS(20));
         cutOff(regions, old);
         boolean kept = regions.keeps(id, GRACE_S + 5);
         regions.ask(Regions.NA, new Request.Fence("eu"));
@@ -74,7 +75,8 @@ class GraceTest {
         Regions regions = new Regions();
         regions.stage.world.group(Regions.EU).archive().withholdGrace(0);
 
-        assertThat(regions.keeps(regions.admit(regions.pinned(Regions.EU, "eu1", 1).withLeaseS(20)), 30))
+        assertThat(regions.keeps(
+                        regions.admit(regions.pinned(Regions.EU, "eu1", 1).withLeaseS(20)), 30))
                 .isTrue();
     }
 

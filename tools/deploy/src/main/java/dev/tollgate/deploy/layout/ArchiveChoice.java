@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param credentials the text of a credentials file, or null for a folder
  * @param graceS as in {@link NodeConfig.Archive}
  */
-public record ArchiveChoice(String url, @Nullable String credentials, @Nullable Integer graceS) {
+public record ArchiveChoice(
+        String url, @Nullable String credentials, @Nullable Integer graceS) {
     /** It holds the {@link #setting}. */
     public static final String FILE = "archive.json";
     /** It lies beside each replica's configuration. */
