@@ -9,7 +9,7 @@ The manual said that the default wait of a day was safe. It was not. The old cel
 **Cause.** Nothing bounded the old cell, so `--leases-end-in` was a guess about when it would stop.
 
 **Fix.** [The grace](../grace.md). A cell with an archive promises nothing beyond a fixed period after its last look there. `cell restore` withholds that grace, waits until it has run out, and only then fences the cell.
-Its option `--leases-end-in` is deleted. The product's sources grew by LINES lines, since the system now records what it used to be told.
+Its option `--leases-end-in` is deleted. The product's sources grew by about 570 lines, since the system now records what it used to be told.
 
 **What still rests on the operator** is the released `fence`, with `cell move --leases-end-in`. A restore asks for neither, unless the cell was lost before its archive began.
 `--all-cells-lost` also fences a cell that has no archive at all. Such a cell has no arbiter. "Destroyed" and "cut off" look the same to the other cells, and "the others are down" and "the others have fenced me" look the same to it.

@@ -29,7 +29,7 @@ public final class GraceNotes {
 
     private record Period(int seconds) {}
 
-    /** @param earlierLeasesS the most that was left of any lease which had been promised without regard to the grace */
+    /** The second is the most that was left of any lease which had been promised without regard to the grace. */
     public record Binding(int graceS, int earlierLeasesS) {}
 
     private final ObjectStore store;
