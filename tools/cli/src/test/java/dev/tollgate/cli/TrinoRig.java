@@ -54,9 +54,11 @@ final class TrinoRig implements AutoCloseable {
 
     // A trial may change these before the start.
     String moreTables = "  - {name: tpch.sf300.*, sites: [iad], gb: 1}\n";
+    String tenants = "";
     String residency = "{metastores: [[tpch]], own_storage: [tpch.*]}";
     UnaryOperator<String> operatorsRules = rules -> rules;
     UnaryOperator<String> configOfFra = config -> config;
+    UnaryOperator<String> configOfGateway = config -> config;
 
     private final Map<String, String> ports = new HashMap<>();
     private final Map<String, String> catalogs = new HashMap<>();
@@ -85,7 +87,8 @@ final class TrinoRig implements AutoCloseable {
         }
         configureRouter();
         List<Launch> servers = List.of(startTrino("fra"), startTrino("iad"), startGateway());
-        Topology topology = Documents.read(EXAMPLE.resolve("topology.yaml"), Topology.class);
+        Topology topology = Documents.read(
+                Files.writeString(folder.resolve("topology.yaml"), example("topology.yaml") + tenants), Topology.class);
         cluster = LocalCluster.up(
                 folder.resolve("cluster"), Options.of(topology).withCells(1).withWan(false));
         for (Launch server : servers) {
@@ -248,10 +251,10 @@ final class TrinoRig implements AutoCloseable {
         return server;
     }
 
-    /** Gives a coordinator a second port, with HTTPS and the router's password. Returns the properties for it. */
+    /** Gives a coordinator a second port with HTTPS, which checks a password if one is sent. Returns the properties for it. */
     private String passwords(Path home) throws IOException {
         Files.writeString(folder.resolve("password"), "secret\n");
-        Files.writeString(home.resolve("etc/passwords"), "tollgate:" + HASH_OF_SECRET);
+        Files.writeString(home.resolve("etc/passwords"), "tollgate:" + HASH_OF_SECRET + "\nann:" + HASH_OF_SECRET);
         Files.writeString(
                 home.resolve("etc/password-authenticator.properties"),
                 "password-authenticator.name=file\nfile.password-file=etc/passwords\n");
@@ -263,7 +266,7 @@ final class TrinoRig implements AutoCloseable {
                 http-server.https.enabled=true
                 http-server.https.port=%s
                 http-server.https.keystore.path=etc/server.pem
-                http-server.authentication.type=PASSWORD
+                http-server.authentication.type=PASSWORD,INSECURE
                 http-server.authentication.allow-insecure-over-http=true
                 internal-communication.shared-secret=unused
                 """.formatted(ports.get("8443"));
@@ -296,7 +299,7 @@ final class TrinoRig implements AutoCloseable {
                 .awaitOutput("ready to accept connections");
         Files.writeString(
                 folder.resolve("gateway.yaml"),
-                example("gateway.yaml").replace("${ENV:GATEWAY_DATABASE_PASSWORD}", "unused"));
+                configOfGateway.apply(example("gateway.yaml").replace("${ENV:GATEWAY_DATABASE_PASSWORD}", "unused")));
         return java(folder, "-jar", DOWNLOADS.resolve("gateway-ha.jar"), "gateway.yaml");
     }
 
