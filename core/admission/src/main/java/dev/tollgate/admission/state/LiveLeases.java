@@ -59,6 +59,14 @@ public final class LiveLeases {
         return Collections.unmodifiableCollection(byId.values());
     }
 
+    /** The lease time by which all have run out unless they are renewed, the replaced ones too. */
+    public long lastDeadlineMs() {
+        return Stream.concat(byId.values().stream(), replaced.values().stream().map(ReplacedLease::lease))
+                .mapToLong(HeldLease::deadlineMs)
+                .max()
+                .orElse(0);
+    }
+
     public Pins pins() {
         return pins;
     }
@@ -117,6 +125,12 @@ public final class LiveLeases {
             String id = old.lease().id();
             replaced.put(id, old);
             pins.count(old.lease(), 1);
+            if (!old.hasSuccessor()) {
+                // No query can take this room over, and no release would ever forget the line.
+                firstOfALine.add(id);
+                countBytes(old, 1);
+                continue;
+            }
             List<String> line = predecessors.computeIfAbsent(old.successor(), successor -> new ArrayList<>());
             predecessors.getOrDefault(id, List.of()).stream()
                     .filter(replaced::containsKey)
