@@ -1,6 +1,7 @@
 package dev.tollgate.spark;
 
 import dev.tollgate.spark.files.DriverReads;
+import dev.tollgate.spark.files.Guests;
 import dev.tollgate.spark.files.JobGate;
 import dev.tollgate.spark.settings.Caller;
 import dev.tollgate.spark.settings.Settings;
@@ -30,6 +31,7 @@ public final class TollgateExtension implements SparkSessionExtensionsProvider {
         Settings settings = checkedSettings();
         TollgatePlugin.checkHasSeen(settings.folders());
         Caller.addTo(extensions, settings);
+        Guests.addTo(extensions, settings);
         DriverReads.addTo(extensions, settings);
         JobGate.addTo(SparkContext.getOrCreate(), settings);
         Rules.addTo(extensions, settings.folders());

@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.spark.executors.CheckedExecutors;
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Folders;
+import dev.tollgate.spark.plan.ForbiddenFolders;
 import dev.tollgate.spark.plan.ReadOnlyCopies;
 import dev.tollgate.spark.settings.Settings;
 import java.util.List;
 import java.util.Map;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.SparkContext;
 import org.apache.spark.SparkEnv;
 import org.apache.spark.api.plugin.DriverPlugin;
@@ -21,19 +23,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The class to name in {@code spark.plugins}. It keeps a driver or an executor from starting where it could write one of a folder's
- * several copies. The extension cannot, since Spark starts executors before the first session, and does not load it there.
+ * several copies, or read a folder that may not reach its site. The extension cannot, since Spark starts executors before the first session, and does not load it there.
  * In shadow mode, which refuses nothing, it does nothing.
  */
 public final class TollgatePlugin implements SparkPlugin {
     /** The folders with which this driver started, and so its executors. */
     private static volatile List<Folder> seen = List.of();
 
-    /** Refuses a session that has copies of which the plugin knew nothing. */
+    /** Refuses a session that has copied or restricted folders of which the plugin knew nothing. */
     static void checkHasSeen(Folders folders) {
         for (Folder folder : folders.all()) {
-            if (folder.hasCopies() && !seen.contains(folder)) {
-                throw new PlacementException(folder.path() + " is kept at " + folder.sites()
-                        + ", and Tollgate must check that no executor can write one copy. Add "
+            if ((folder.hasCopies() || folder.allowedSites() != null) && !seen.contains(folder)) {
+                throw new PlacementException(folder.path() + " has several copies or allowedSites,"
+                        + " so Tollgate must check what each executor can do to it. Add "
                         + TollgatePlugin.class.getName()
                         + " to spark.plugins, and name the folder, before the SparkContext starts.");
             }
@@ -51,6 +53,7 @@ public final class TollgatePlugin implements SparkPlugin {
                     return Map.of();
                 }
                 Folders folders = Settings.of(plugin.conf()).folders();
+                new ForbiddenFolders(folders, context.hadoopConfiguration(), List.of(folders.home())).check();
                 new ReadOnlyCopies(folders, context.hadoopConfiguration()).check(folder -> true);
                 seen = folders.all();
                 if (!context.isLocal()) {
@@ -90,7 +93,9 @@ public final class TollgatePlugin implements SparkPlugin {
                         .filter(site -> site.has(host))
                         .map(Settings.Site::name)
                         .toList();
-                new ReadOnlyCopies(settings.folders(), SparkHadoopUtil.get().newConfiguration(plugin.conf()))
+                Configuration conf = SparkHadoopUtil.get().newConfiguration(plugin.conf());
+                new ForbiddenFolders(settings.folders(), conf, here).check();
+                new ReadOnlyCopies(settings.folders(), conf)
                         .check(folder -> folder.sites().stream().anyMatch(here::contains));
                 Failable.get(() -> plugin.ask(plugin.executorID()));
             }

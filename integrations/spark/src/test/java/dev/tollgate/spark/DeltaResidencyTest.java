@@ -39,6 +39,8 @@ class DeltaResidencyTest {
                 "spark.sql.catalog.spark_catalog", DeltaCatalog.class.getName(),
                 "spark.databricks.delta.snapshotPartitions", "1"));
         restrict(settings, "vault", "far/vault", "sin");
+        // Without this, no statement could name a table there, whatever its source.
+        settings.put("spark.tollgate.folder.vault.aggregatesMayLeave", "true");
         restrict(settings, "converted", "own/converted/r=eu", "sin");
         restrict(settings, "eu", "own/people/r=eu", "fra");
         spark = LocalSpark.withRules(lake, settings);

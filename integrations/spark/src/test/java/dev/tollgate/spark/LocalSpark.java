@@ -2,6 +2,7 @@ package dev.tollgate.spark;
 
 import dev.tollgate.ports.Ports;
 import dev.tollgate.spark.files.DriverReads;
+import dev.tollgate.spark.files.Guests;
 import dev.tollgate.spark.settings.Settings;
 import java.nio.file.Path;
 import java.util.List;
@@ -33,6 +34,7 @@ public final class LocalSpark {
         more.forEach(conf::set);
         Settings settings = Settings.of(conf);
         return builder(lake.resolve("own"), extensions -> {
+                    Guests.addTo(extensions, settings);
                     DriverReads.addTo(extensions, settings);
                     Rules.addTo(extensions, settings.folders());
                 })
@@ -47,7 +49,8 @@ public final class LocalSpark {
                 .set("spark.tollgate.folder.own.path", lake + "/own")
                 .set("spark.tollgate.folder.own.sites", "fra")
                 .set("spark.tollgate.folder.copied.path", lake + "/copied")
-                .set("spark.tollgate.folder.copied.sites", "fra,sin");
+                .set("spark.tollgate.folder.copied.sites", "fra,sin")
+                .set("spark.tollgate.folder.copied.primary", lake + "/copied");
         for (String site : List.of("fra", "sin")) {
             conf.set("spark.tollgate.site." + site + ".hosts", "unused")
                     .set("spark.tollgate.site." + site + ".relay", "unused")

@@ -186,6 +186,7 @@ final class BucketTables {
                     .forEach(site -> exposed.add(Map.of(
                             "name", name, "site", site, "path", url, "credentials_file", credentials.toString())));
             settings.put("spark.tollgate.folder." + name + ".path", LAKE + prefix);
+            settings.put("spark.tollgate.folder." + name + ".primary", LAKE + prefix);
             settings.put("spark.tollgate.folder." + name + ".sites", String.join(",", folder.sites()));
         }
         return exposed;

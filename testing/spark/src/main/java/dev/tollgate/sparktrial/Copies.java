@@ -13,7 +13,7 @@ import org.apache.hadoop.fs.FileContext;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 
-/** No driver or executor starts where it could write one of a folder's several copies, so no program's own code changes one. */
+/** No driver or executor starts where it could write one of a folder's several copies, or read a folder that is forbidden at its site. */
 record Copies(Trial trial) {
     private static final String UNCHANGED = "unchanged";
 
@@ -36,6 +36,7 @@ record Copies(Trial trial) {
         Path other = Files.createDirectory(trial.lake.root().resolve("other"));
         Map<String, String> more = Map.of(
                 "spark.tollgate.folder.other.path", other.toString(),
+                "spark.tollgate.folder.other.primary", other.toString(),
                 "spark.tollgate.folder.other.sites", "iad,sin",
                 "spark.cores.max", "1");
         refused(
@@ -43,6 +44,21 @@ record Copies(Trial trial) {
                 Lake.readOnly(copied, other),
                 trial.spark.settings(more),
                 "Unable to create executor due to file:" + other + "/ is kept at [iad, sin]");
+    }
+
+    /** While no other application holds the workers' cores. No site here is allowed. */
+    void readersDoNotStart() throws Exception {
+        List<String> prefix = new ArrayList<>(Lake.readOnly(trial.lake.copied()));
+        Map<String, String> more = Map.of(
+                "spark.tollgate.folder.customers.path", trial.lake.root().resolve("customers").toString(),
+                "spark.tollgate.folder.customers.allowedSites", "ams",
+                "spark.tollgate.folder.customers.aggregatesMayLeave", "true",
+                "spark.cores.max", "1");
+        String rule = "The rows of customers may reach only [ams]. This process is at ";
+        refused("reading-driver", prefix, more, rule + "[fra]");
+
+        prefix.addAll(new HostViews(trial.processes, more).ofDriver("reading-executor"));
+        refused("reading-executor", prefix, trial.spark.settings(more), "Unable to create executor due to " + rule);
     }
 
     private void refused(String name, List<String> prefix, Map<String, String> more, String why) throws Exception {

@@ -193,6 +193,9 @@ final class Estate {
                     "spark.tollgate.folder." + folder.name() + ".path",
                     folder.path().toString());
             settings.put("spark.tollgate.folder." + folder.name() + ".sites", String.join(",", folder.sites()));
+            if (folder.sites().size() > 1) {
+                settings.put("spark.tollgate.folder." + folder.name() + ".primary", folder.path().toString());
+            }
         }
         if (secure != null) {
             settings.putAll(secure.settings());

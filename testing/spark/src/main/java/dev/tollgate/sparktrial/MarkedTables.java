@@ -17,6 +17,11 @@ final class MarkedTables {
             return lake.resolve(name);
         }
 
+        /** If not, even its definition is refused. */
+        boolean reachesDriver() {
+            return allowedSites == null || allowedSites.contains(Lake.HOME);
+        }
+
         boolean hasArrays() {
             return !format.equals("csv");
         }

@@ -3,6 +3,7 @@ package dev.tollgate.sparktrial;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Consumer;
 
 /** Random queries that all return {@code k INT, v BIGINT, s STRING}, and that each have one right set of rows. */
 final class RandomSql {
@@ -121,9 +122,12 @@ final class RandomSql {
 
     private final Random random;
     private final Path lake;
+    private final Consumer<MarkedTables.Table> define;
     private final boolean restricted;
 
-    RandomSql(Random random, Path lake) {
+    /** {@code define} is called for each use of a table whose definition is refused. */
+    RandomSql(Random random, Path lake, Consumer<MarkedTables.Table> define) {
+        this.define = define;
         this.lake = lake;
         this.random = random;
         restricted = random.nextInt(3) == 0;
@@ -145,9 +149,13 @@ final class RandomSql {
 
     /** Any that must stay away from the driver has its statement refused, so it is rare. */
     String table() {
-        return restricted && random.nextBoolean()
-                ? MarkedTables.RESTRICTED.get(random.nextInt(11) / 5).name()
-                : pick(MarkedTables.OPEN).name();
+        MarkedTables.Table table = restricted && random.nextBoolean()
+                ? MarkedTables.RESTRICTED.get(random.nextInt(11) / 5)
+                : pick(MarkedTables.OPEN);
+        if (!table.reachesDriver()) {
+            define.accept(table);
+        }
+        return table.name();
     }
 
     <T> T pick(List<T> choices) {

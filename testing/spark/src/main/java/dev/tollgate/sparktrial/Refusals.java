@@ -19,16 +19,16 @@ record Refusals(Trial trial, Analyst analyst) {
     private static final String CONTENTS = "SELECT count(*), sum(id) FROM ";
     private static final String AT_SIN = " FROM readings WHERE origin = 'sin' AND day = 1";
 
-    /** The readings and parcels at sin may leave as aggregates, and the readings at iad not at all. The secrets stay at fra. */
+    /** The readings and parcels at sin may leave as aggregates, and the visits at iad not at all. The secrets stay at fra. */
     static Map<String, String> settings(Lake lake) {
         Map<String, String> folders = new HashMap<>(Map.of(
                 "readings-sin.allowedSites", "sin",
                 "readings-sin.aggregatesMayLeave", "true",
                 "parcels-sin.allowedSites", "sin",
                 "parcels-sin.aggregatesMayLeave", "true",
-                "readings-iad.allowedSites", "iad",
+                "visits-iad.allowedSites", "iad",
                 "secrets.allowedSites", "fra"));
-        Map.of("secrets", "fra", "parcels/origin=fra", "fra", "parcels/origin=sin", "sin")
+        Map.of("secrets", "fra", "parcels/origin=fra", "fra", "parcels/origin=sin", "sin", "visits/origin=iad", "iad")
                 .forEach((path, site) -> {
                     String name = path.replace("/origin=", "-");
                     folders.put(name + ".path", lake.root().resolve(path).toString());
@@ -44,6 +44,7 @@ record Refusals(Trial trial, Analyst analyst) {
         rowsThatStayAtHome();
         readPastItsEstimate();
         rowsThatStayAbroad();
+        namesThatStayAbroad();
         restrictedBuckets();
         changesToOneCopy();
         refusedWrites();
@@ -114,7 +115,6 @@ record Refusals(Trial trial, Analyst analyst) {
         refused(create("written/taken") + "SELECT *" + AT_SIN + " AND celsius = 1", stay);
         refused("SELECT size(collect_list(checksum))" + AT_SIN + " AND celsius = 1", stay);
         refused("SELECT count(*), size(collect_list(DISTINCT checksum))" + AT_SIN + " AND celsius = 1", stay);
-        refused("SELECT count(*) FROM readings WHERE day = 1", "readings-iad may reach only [iad]");
         same("SELECT seq, count(*), avg(celsius)" + AT_SIN + " GROUP BY 1 ORDER BY 1", Set.of("fra", "sin"));
         // Such a join looks for unmatched rows by a job of its own, which the driver must see.
         refused(
@@ -127,6 +127,16 @@ record Refusals(Trial trial, Analyst analyst) {
                 "SELECT /*+ BROADCAST(hot) */ count(*) FROM (SELECT *" + AT_SIN + ") JOIN (SELECT shipment_id" + AT_SIN
                         + " AND celsius = 29) hot USING (shipment_id)",
                 Set.of("fra", "sin"));
+    }
+
+    private void namesThatStayAbroad() {
+        Path visits = trial.lake.root().resolve("visits");
+        String table = "CREATE TABLE visits USING parquet %s LOCATION '" + visits + "'";
+        trial.reference.rows(table.formatted("PARTITIONED BY (origin, who)") + " AS SELECT 1 AS id, 'iad' AS origin, 'ada' AS who");
+        String stay = "visits-iad may reach only [iad]";
+        refused("SELECT count(*) FROM parquet.`" + visits + "`", stay);
+        refused(Cells.INPUT_FILES.of("SELECT * FROM parquet.`" + visits + "`"), stay);
+        refused(table.formatted(""), stay);
     }
 
     private void restrictedBuckets() {

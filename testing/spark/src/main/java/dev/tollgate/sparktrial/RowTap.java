@@ -75,7 +75,7 @@ public final class RowTap implements SparkPlugin, ExecutorPlugin {
 
     static Map<String, String> settings(Path log, Map<String, Path> scratchByHost) {
         Map<String, String> settings = new TreeMap<>(watchingFiles(log, WatchedFiles.class));
-        settings.put("spark.plugins", RowTap.class.getName());
+        settings.put("spark.plugins", "dev.tollgate.spark.TollgatePlugin," + RowTap.class.getName());
         settings.put("spark.io.compression.codec", Codec.class.getName());
         scratchByHost.forEach((host, scratch) -> settings.put(SCRATCH + host, scratch.toString()));
         return settings;

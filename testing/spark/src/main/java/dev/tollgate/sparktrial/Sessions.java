@@ -24,6 +24,7 @@ record Sessions(Trial trial) {
     void run() throws Exception {
         misspeltSetting();
         new Copies(trial).writersDoNotStart();
+        new Copies(trial).readersDoNotStart();
         uncheckedConnectUser();
         ConnectClient connect = ConnectClient.onFreePort();
         Map<String, String> settings = new HashMap<>(LIMITS);

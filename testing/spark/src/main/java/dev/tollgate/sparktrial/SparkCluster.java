@@ -92,7 +92,12 @@ final class SparkCluster {
     }
 
     DriverProcess driver(String name, Class<?> main, Map<String, String> more) throws IOException {
-        return new DriverProcess(processes, name, enter.apply(Lake.HOME), host(Lake.HOME), settings(more), main);
+        HostViews views = new HostViews(processes, more);
+        Map<String, String> settings = settings(more);
+        settings.putAll(views.ofExecutors(name, this::host));
+        List<String> prefix = new ArrayList<>(enter.apply(Lake.HOME));
+        prefix.addAll(views.ofDriver(name));
+        return new DriverProcess(processes, name, prefix, host(Lake.HOME), settings, main);
     }
 
     /** Those, and what a driver needs in order to use this cluster. */

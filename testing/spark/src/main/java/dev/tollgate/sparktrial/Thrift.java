@@ -4,6 +4,7 @@ import dev.tollgate.ports.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,6 +17,8 @@ record Thrift(Trial trial, Path distribution) {
         Map<String, String> settings = trial.spark.settings(trial.estate.settings(trial.spark::host));
         settings.putAll(Processes.UNTIMED);
         settings.put("spark.ui.enabled", "false");
+        Path token = Files.writeString(trial.processes.folder.resolve("token"), "for-all-tenants");
+        settings.put("spark.tollgate.tokenFile", token.toString());
         List<Object> arguments = new ArrayList<>(List.of(
                 "-cp",
                 classPath(),
@@ -41,24 +44,45 @@ record Thrift(Trial trial, Path distribution) {
                     "CREATE TEMPORARY VIEW customers USING parquet OPTIONS (path '"
                             + trial.lake.root().resolve("customers") + "')",
                     Sessions.WITH_SUBQUERY);
-            List<String> beeline = List.of(
-                    "-cp",
-                    classPath(),
-                    "-Djline.terminal=jline.UnsupportedTerminal",
-                    "org.apache.hive.beeline.BeeLine",
-                    "--force=true",
-                    "-u",
-                    "jdbc:hive2://127.0.0.1:" + port,
-                    "-n",
-                    user,
-                    "-e",
-                    sql);
-            ProcessBuilder client = trial.processes.java(user, List.of(), "127.0.0.1", beeline);
-            Process process = trial.processes.start(client.redirectOutput(ProcessBuilder.Redirect.INHERIT));
-            process.getOutputStream().close();
-            Processes.await("the end of Beeline", () -> !process.isAlive());
+            beeline(port, user, sql);
             Sessions.billedTo(trial, user);
         }
+        List<String> reads = List.of(
+                "SELECT TRANSFORM(1) USING 'cat " + token + "' AS (line STRING)",
+                "SELECT reflect('java.lang.System', 'getProperty', 'spark.tollgate.tokenFile')",
+                "SELECT * FROM parquet.`" + token + "`",
+                "ADD JAR " + token,
+                "CREATE TEMPORARY FUNCTION own AS 'org.apache.hadoop.hive.ql.udf.generic.GenericUDFReflect'",
+                "CREATE TABLE own (id INT) ROW FORMAT SERDE 'org.apache.hadoop.hive.serde2.OpenCSVSerde'");
+        String printed = beeline(port, "mallory", String.join("; ", reads));
+        trial.checks.that(
+                printed.lines().filter(line -> line.matches("Error: .*could read this server's token.*")).count() == reads.size()
+                        && !printed.contains(Files.readString(token)),
+                "a user's code was not refused");
+    }
+
+    /** Returns its output and its errors. */
+    private String beeline(int port, String user, String sql) throws Exception {
+        List<String> beeline = List.of(
+                "-cp",
+                classPath(),
+                "-Djline.terminal=jline.UnsupportedTerminal",
+                "org.apache.hive.beeline.BeeLine",
+                "--force=true",
+                "-u",
+                "jdbc:hive2://127.0.0.1:" + port,
+                "-n",
+                user,
+                "-e",
+                sql);
+        Path output = trial.processes.folder.resolve(user + ".out");
+        ProcessBuilder client = trial.processes.java(user, List.of(), "127.0.0.1", beeline);
+        Process process = trial.processes.start(client.redirectErrorStream(true).redirectOutput(output.toFile()));
+        process.getOutputStream().close();
+        Processes.await("the end of Beeline", () -> !process.isAlive());
+        String printed = Files.readString(output);
+        printed.lines().filter(line -> line.matches("(Error|\\|).*")).forEach(System.out::println);
+        return printed;
     }
 
     private String classPath() {

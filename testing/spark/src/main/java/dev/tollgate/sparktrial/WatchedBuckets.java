@@ -2,6 +2,7 @@ package dev.tollgate.sparktrial;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.util.Map;
 import org.apache.hadoop.fs.FSDataInputStream;
@@ -72,7 +73,7 @@ public final class WatchedBuckets extends S3AFileSystem {
                                 .anyMatch(site -> Stores.bucket(site).equals(getBucket())
                                         && SparkCluster.host("127.0.0.", site).equals(host));
         if (!allowed) {
-            throw new IOException(host + " went past the relays to " + file);
+            throw new AccessDeniedException(host + " went past the relays to " + file);
         }
         Hold.obey(new File(getConf().get(HOLDS), getBucket() + "-" + access));
     }

@@ -30,6 +30,8 @@ import org.apache.spark.sql.catalyst.util.CaseInsensitiveMap$;
 import org.apache.spark.sql.execution.command.AddArchivesCommand;
 import org.apache.spark.sql.execution.command.AddFilesCommand;
 import org.apache.spark.sql.execution.command.AddJarsCommand;
+import org.apache.spark.sql.execution.command.AlterTableAddPartitionCommand;
+import org.apache.spark.sql.execution.command.AlterTableSetLocationCommand;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableCommand;
 import org.apache.spark.sql.execution.command.LoadDataCommand;
 import org.apache.spark.sql.execution.datasources.CreateTempViewUsing;
@@ -39,7 +41,7 @@ import scala.collection.immutable.Map;
 import scala.runtime.BoxedUnit;
 import scala.util.Try;
 
-/** Refuses a statement for which Spark would open a restricted folder's files with no plan, and before any job. */
+/** Refuses a statement for which Spark would list or open forbidden files with no plan, and before any job. */
 public record DriverReads(SparkSession session, Settings settings) {
     /** These have a fixed schema, or read it by one of the {@link MetadataJobs}. */
     private static final Set<String> OPEN_NOTHING = Set.of("parquet", "text", "binaryfile");
@@ -51,7 +53,7 @@ public record DriverReads(SparkSession session, Settings settings) {
     private static final Set<String> INFER_IN_DRIVER = Set.of("orc", "avro");
 
     public static void addTo(SparkSessionExtensions extensions, Settings settings) {
-        if (settings.folders().residency().allowsAll(settings.sites().keySet())) {
+        if (settings.folders().residency().allowsAll(settings.sites().keySet()) && !Guests.arePossible(settings)) {
             return;
         }
         extensions.injectHintResolutionRule(session -> new Rule<LogicalPlan>() {
@@ -71,20 +73,23 @@ public record DriverReads(SparkSession session, Settings settings) {
         if (plan.analyzed()) {
             return plan;
         }
+        if (hasUnlistedFolders()) {
+            new NamedTables(session).all(plan).forEach(this::checkListing);
+        }
         if (!settings.folders().residency().allows(settings.home())) {
-            new DeltaLogs(session).namedBy(plan).forEach(path -> checkOpening("delta", false, path));
+            new NamedTables(session).withLogs(plan).forEach(path -> checkOpening("delta", false, path));
         }
         if (plan instanceof UnresolvedDataSource source) {
             Stream.concat(Scala.list(source.paths()).stream(), pathIn(source.options()))
                     .forEach(path -> checkOpening(
                             source.format(), source.userSpecifiedSchema().isDefined(), path));
         } else if (plan instanceof UnresolvedRelation relation) {
-            checkName(Scala.list(relation.multipartIdentifier()));
+            checkName(relation);
         }
         // The table of an INSERT or of time travel is a field, and not a child.
         for (Object field : Scala.list(plan.productIterator().toList())) {
             if (field instanceof UnresolvedRelation relation && !plan.children().contains(relation)) {
-                checkName(Scala.list(relation.multipartIdentifier()));
+                checkName(relation);
             }
         }
         return (LogicalPlan) LateNames.applying(plan, DriverReads.class, this::beforeResolution)
@@ -110,18 +115,26 @@ public record DriverReads(SparkSession session, Settings settings) {
             Scala.list(add.paths()).forEach(this::checkCopying);
         } else if (command instanceof LoadDataCommand load) {
             checkCopying(load.path());
+        } else if (command instanceof AlterTableSetLocationCommand move) {
+            checkListing(move.location());
+        } else if (command instanceof AlterTableAddPartitionCommand add) {
+            Scala.list(add.partitionSpecsAndLocs()).forEach(partition -> Scala.list(partition._2().toList()).forEach(this::checkListing));
         }
     }
 
     /** That of a format and a path, or of a table whose catalog has no schema for it. */
-    private void checkName(List<String> name) {
+    private void checkName(UnresolvedRelation relation) {
+        if (Guests.sentThis(settings)) {
+            relation.options().keySet().forEach(Guests::checkOption);
+        }
+        List<String> name = Scala.list(relation.multipartIdentifier());
         String last = name.get(name.size() - 1);
-        if (name.size() == 2 && isFormat(name.get(0))) {
+        var catalog = session.sessionState().catalog();
+        var table = new TableIdentifier(last, Option.apply(name.size() == 1 ? null : name.get(name.size() - 2)));
+        if (name.size() == 2 && isFormat(name.get(0)) && (last.contains("/") || !catalog.tableExists(table))) {
             checkOpening(name.get(0), false, last);
         }
         if (!settings.folders().residency().allows(settings.home())) {
-            var catalog = session.sessionState().catalog();
-            var table = new TableIdentifier(last, Option.apply(name.size() == 1 ? null : name.get(name.size() - 2)));
             if (!catalog.isTempView(Scala.seq(name)) && catalog.tableExists(table)) {
                 checkOpening(Failable.get(() -> catalog.getTableRawMetadata(table)));
             }
@@ -135,9 +148,13 @@ public record DriverReads(SparkSession session, Settings settings) {
     }
 
     private void checkOpening(String source, boolean hasSchema, String path) {
+        checkListing(path);
+        if (Guests.sentThis(settings)) {
+            matches(path).forEach(match -> Guests.checkMatch(match, settings));
+        }
         String format = source.toLowerCase(Locale.ROOT);
         boolean infers = INFER_FROM_ROWS.contains(format) || INFER_IN_DRIVER.contains(format);
-        if (OPEN_NOTHING.contains(format) || (infers && hasSchema)) {
+        if (OPEN_NOTHING.contains(format) || (infers && hasSchema) || settings.folders().residency().isAnywhere()) {
             return;
         }
         // Delta takes a version or a time from the end of a path.
@@ -152,6 +169,33 @@ public record DriverReads(SparkSession session, Settings settings) {
         }
     }
 
+    private boolean hasUnlistedFolders() {
+        return !settings.folders().residency().ofAggregates().allows(settings.home());
+    }
+
+    /**
+     * The names of a table's files and partitions hold the values of its partition columns, which may leave only as a group's keys
+     * may. To match a pattern lists folders, so its text is checked first.
+     */
+    private void checkListing(String pattern) {
+        if (!hasUnlistedFolders()) {
+            return;
+        }
+        qualified(pattern).forEach(path -> checkListing(settings.folders().residencyMatching(path)));
+        for (Path match : matches(pattern)) {
+            checkListing(settings.folders().residencyUnder(match));
+            PartitionLinks.under(match).forEach(link -> checkListing(settings.folders().residencyUnder(link)));
+        }
+    }
+
+    /** It names no path, since that may be a partition's. */
+    private void checkListing(Residency rows) {
+        if (!rows.ofAggregates().allows(settings.home())) {
+            throw new PlacementException(rows.ofAggregates() + " Spark would list this table's partitions on the driver, at "
+                    + settings.home() + ". Use a driver at one of those sites, or a table without that folder.");
+        }
+    }
+
     private void checkCopying(String path) {
         Residency rows = under(path, true);
         if (!rows.allowsAll(settings.sites().keySet())) {
@@ -161,18 +205,31 @@ public record DriverReads(SparkSession session, Settings settings) {
 
     /** The rules of all that a path or pattern could match. {@code opensAnyFile} adds those of every link, where a table has only its partitions'. */
     private Residency under(String pattern, boolean opensAnyFile) {
+        Stream<Residency> matched = matches(pattern).stream()
+                .flatMap(match -> Stream.concat(
+                        Stream.of(settings.folders().residencyOfCopy(match)),
+                        opensAnyFile
+                                ? Stream.of(settings.folders().residencyOfLinksUnder(match))
+                                : PartitionLinks.under(match).stream().map(settings.folders()::residencyOfCopy)));
+        return Residency.all(Stream.concat(qualified(pattern).map(settings.folders()::residencyUnder), matched));
+    }
+
+    /** None for a text that is no path, which Spark cannot open either. */
+    private Stream<Path> qualified(String path) {
         try {
-            Configuration conf = session.sessionState().newHadoopConf();
+            return Stream.of(Plans.qualified(new Path(path), session.sessionState().newHadoopConf()));
+        } catch (IllegalArgumentException | UncheckedIOException noPath) {
+            return Stream.empty();
+        }
+    }
+
+    private List<Path> matches(String pattern) {
+        Configuration conf = session.sessionState().newHadoopConf();
+        try {
             Path path = Plans.qualified(new Path(pattern), conf);
-            return Scala.list(SparkHadoopUtil.get().globPathIfNecessary(path.getFileSystem(conf), path)).stream()
-                    .flatMap(match -> Stream.concat(
-                            Stream.of(settings.folders().residencyOfCopy(match)),
-                            opensAnyFile
-                                    ? Stream.of(settings.folders().residencyOfLinksUnder(match))
-                                    : PartitionLinks.under(match).stream().map(settings.folders()::residencyOfCopy)))
-                    .reduce(settings.folders().residencyUnder(path), Residency::and);
+            return Scala.list(SparkHadoopUtil.get().globPathIfNecessary(path.getFileSystem(conf), path));
         } catch (IllegalArgumentException | IOException | UncheckedIOException noPath) {
-            return Residency.ANYWHERE;
+            return List.of();
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.tollgate.spark.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import java.net.URI;
 import java.util.List;
 import java.util.stream.Stream;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param path as {@link #normal} gives it
  * @param allowedSites the only sites that its rows may reach, or null for all
  * @param aggregatesMayLeave whether sums, counts and the like of its rows may go anywhere
+ * @param primary where the driver can list the copy that is written first, in the form of {@code path}. Null if it has one copy.
  * @param outer the nearest folder that this one lies in, whose rules hold here too
  */
 public record Folder(
@@ -20,6 +23,7 @@ public record Folder(
         List<String> sites,
         @Nullable List<String> allowedSites,
         boolean aggregatesMayLeave,
+        @Nullable String primary,
         @Nullable Folder outer) {
     public Folder(
             String name,
@@ -27,11 +31,11 @@ public record Folder(
             List<String> sites,
             @Nullable List<String> allowedSites,
             boolean aggregatesMayLeave) {
-        this(name, path, sites, allowedSites, aggregatesMayLeave, null);
+        this(name, path, sites, allowedSites, aggregatesMayLeave, null, null);
     }
 
     Folder within(@Nullable Folder other) {
-        return new Folder(name, path, sites, allowedSites, aggregatesMayLeave, other);
+        return new Folder(name, path, sites, allowedSites, aggregatesMayLeave, primary, other);
     }
 
     /** It, and each folder that it lies in. */
@@ -41,6 +45,24 @@ public record Folder(
 
     public boolean hasCopies() {
         return sites.size() > 1;
+    }
+
+    /** Whether the driver's path leads to a copy that can lag. */
+    boolean isSecondary() {
+        return primary != null && !primary.equals(path);
+    }
+
+    /** Each at which its rows may be found. */
+    Stream<String> paths() {
+        return Stream.concat(Stream.of(path), Stream.ofNullable(primary)).distinct();
+    }
+
+    Path inPrimary(Path own) {
+        return new Path(primary + normal(own).substring(path.length()));
+    }
+
+    Path fromPrimary(Path there) {
+        return new Path(path + normal(there).substring(requireNonNull(primary).length()));
     }
 
     /** Such as {@code file:/lake/a/} or {@code hdfs://nn/lake/a/}. */

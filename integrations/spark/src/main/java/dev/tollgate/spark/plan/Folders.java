@@ -46,7 +46,29 @@ public record Folders(List<Folder> all, String home) {
 
     /** The rules of a file, or of all the files in a folder. */
     public Residency residencyUnder(Path path) {
-        return new Residency(around(path)).and(new RealPaths(residency().sources()).residency(path));
+        return Residency.all(Stream.concat(Stream.of(path), copiedFrom(path))
+                .map(own -> new Residency(around(own)).and(new RealPaths(residency().sources()).residency(own))));
+    }
+
+    /** A primary copy has the rows, and so the rules, of the driver's. */
+    private Stream<Path> copiedFrom(Path path) {
+        String normal = Folder.normal(path);
+        return all.stream().filter(Folder::isSecondary).flatMap(folder -> {
+            String primary = Objects.requireNonNull(folder.primary());
+            return normal.startsWith(primary)
+                    ? Stream.of(folder.fromPrimary(path))
+                    : primary.startsWith(normal) ? Stream.of(new Path(folder.path())) : Stream.empty();
+        });
+    }
+
+    /** By where both lead. */
+    public static boolean isUnder(Path file, Path top) {
+        return RealPaths.real(file).startsWith(RealPaths.real(top));
+    }
+
+    /** For a folder whose mount may hang. */
+    public static boolean isUnder(Path file, Folder folder) {
+        return RealPaths.real(file).startsWith(RealPaths.lookUp(folder.path()).path());
     }
 
     /** For a table's location, which may be a pattern. */
@@ -186,6 +208,7 @@ public record Folders(List<Folder> all, String home) {
                         + ", which is kept at " + folder.sites() + ", and Tollgate could not tell if it missed files."
                         + " Name each file, or read them with a DataFrame and take its RDD.");
             }
+            new PrimaryCopies(this, conf).checkNow(List.of(pattern));
         }
     }
 
@@ -211,7 +234,9 @@ public record Folders(List<Folder> all, String home) {
 
     /** For a command that notes which partitions it finds. */
     public void checkVisible(Stream<Path> table, Configuration conf) {
-        table.flatMap(this::abroadAround).distinct().forEach(folder -> checkVisible(folder, conf));
+        List<Path> paths = table.toList();
+        paths.stream().flatMap(this::abroadAround).distinct().forEach(folder -> checkVisible(folder, conf));
+        new PrimaryCopies(this, conf).checkNow(paths);
     }
 
     /** The driver lists every table's files. Spark would take a folder that it cannot see for one without rows. */
@@ -233,7 +258,7 @@ public record Folders(List<Folder> all, String home) {
     }
 
     /** Whether their names agree as far as both go. */
-    private static boolean mayOverlap(String pattern, Folder folder) {
+    static boolean mayOverlap(String pattern, Folder folder) {
         String[] wanted = StringUtils.split(pattern, '/');
         String[] names = StringUtils.split(folder.path(), '/');
         return IntStream.range(0, Math.min(wanted.length, names.length))

@@ -126,12 +126,28 @@ public final class Listing {
             if (index instanceof InMemoryFileIndex listed) {
                 checkGaps(listed, withParents(scanned.stream()), unseen);
             }
+            checkPrimaries(index);
         } catch (PlacementException refusal) {
             // The table's next statement then lists it anew. To refresh this list could change the types of its
             // partitions.
             Scala.list(table.toList())
                     .forEach(relation.sparkSession().sessionState().catalog()::invalidateCachedTable);
             throw refusal;
+        }
+    }
+
+    /** A table that has a log reads the files that its log names, so only the log can lag unnoticed. */
+    private void checkPrimaries(FileIndex index) {
+        PrimaryCopies primaries = new PrimaryCopies(folders, conf);
+        List<Path> roots = Scala.list(index.rootPaths());
+        if (index instanceof InMemoryFileIndex listed) {
+            primaries.checkListed(
+                    roots,
+                    given().filter(path -> isPattern(path.toString())).toList(),
+                    CollectionConverters.asJava(listed.leafFiles()).values());
+        } else {
+            String log = AllowList.isDeltas(index) ? "_delta_log" : "_spark_metadata";
+            primaries.checkNow(roots.stream().map(root -> new Path(root, log)).toList());
         }
     }
 

@@ -110,7 +110,7 @@ final class RealPaths {
     }
 
     /** By way of a URI, since Java refuses a string that the locale cannot encode. */
-    private static java.nio.file.Path local(Path path) {
+    static java.nio.file.Path local(Path path) {
         return java.nio.file.Path.of(URI.create("file://"
                 + URLEncoder.encode(new File(path.toUri().getPath()).getAbsolutePath(), UTF_8)
                         .replace("+", "%20")

@@ -74,12 +74,16 @@ public record Settings(
         for (String name : reader.names("folder.")) {
             String key = "folder." + name;
             String allowed = reader.optional(key + ".allowedSites");
+            String path = normal(reader.required(key + ".path"));
+            List<String> keepers = words(reader.required(key + ".sites"));
             folders.add(new Folder(
                     name,
-                    Folder.normal(new org.apache.hadoop.fs.Path(reader.required(key + ".path"))),
-                    words(reader.required(key + ".sites")),
+                    path,
+                    keepers,
                     allowed == null ? null : words(allowed),
-                    flag(key + ".aggregatesMayLeave", reader.optional(key + ".aggregatesMayLeave"))));
+                    flag(key + ".aggregatesMayLeave", reader.optional(key + ".aggregatesMayLeave")),
+                    primary(key, keepers, reader.optional(key + ".primary")),
+                    null));
         }
         Settings settings = new Settings(
                 words(reader.required("url")).stream().map(URI::create).toList(),
@@ -98,6 +102,22 @@ public record Settings(
         reader.refuseUnread();
         settings.checkAgreement(conf);
         return settings;
+    }
+
+    /** No default would be safe: only the operator knows which copy is written first. */
+    private static @Nullable String primary(String key, List<String> keepers, @Nullable String path) {
+        if (path != null && !path.isEmpty()) {
+            return normal(path);
+        }
+        if (keepers.size() > 1) {
+            throw new PlacementException("A copy at " + keepers + " could lag, and give fewer rows. Set " + PREFIX + key
+                    + ".primary to a path at which the driver can list the copy that is written first.");
+        }
+        return null;
+    }
+
+    private static String normal(String path) {
+        return Folder.normal(new org.apache.hadoop.fs.Path(path));
     }
 
     /** It reads no other setting, so it answers even if those are wrong. */

@@ -33,7 +33,8 @@ class DriverReadsTest {
                 .set("spark.tollgate.driverSite", "fra")
                 .set("spark.tollgate.folder.wards.path", lake + "/wards")
                 .set("spark.tollgate.folder.wards.sites", "sin")
-                .set("spark.tollgate.folder.wards.allowedSites", "sin");
+                .set("spark.tollgate.folder.wards.allowedSites", "sin")
+                .set("spark.tollgate.folder.wards.aggregatesMayLeave", "true");
         for (String key : List.of("fra.hosts", "fra.relay", "fra.scratch", "sin.hosts", "sin.relay", "sin.scratch")) {
             conf.set("spark.tollgate.site." + key, "unused");
         }

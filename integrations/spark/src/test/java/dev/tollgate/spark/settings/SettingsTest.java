@@ -26,6 +26,15 @@ class SettingsTest {
         assertThat(Settings.of(conf).folders().all().get(0).allowedSites()).isEqualTo(List.of("fra", "ams"));
     }
 
+    @Test
+    void aFolderWithCopiesNamesItsPrimary() {
+        conf.set("spark.tollgate.folder.people.sites", "fra,sin");
+        assertThatThrownBy(() -> Settings.of(conf)).hasMessageContaining("Set spark.tollgate.folder.people.primary");
+
+        conf.set("spark.tollgate.folder.people.primary", "/mnt/sin/people");
+        assertThat(Settings.of(conf).folders().all().get(0).primary()).isEqualTo("file:/mnt/sin/people/");
+    }
+
     @ParameterizedTest
     @CsvSource({
         "spark.tollgate.folder.people.allowedsites, spark.tollgate.folder.people.allowedSites",

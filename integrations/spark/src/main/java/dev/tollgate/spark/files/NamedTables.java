@@ -13,19 +13,28 @@ import org.apache.spark.sql.catalyst.analysis.UnresolvedRelation;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedTable;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedTableOrView;
 import org.apache.spark.sql.catalyst.analysis.UnresolvedTableValuedFunction;
+import org.apache.spark.sql.catalyst.catalog.CatalogStorageFormat;
+import org.apache.spark.sql.catalyst.catalog.CatalogTable;
 import org.apache.spark.sql.catalyst.expressions.Literal;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.plans.logical.V2CreateTablePlan;
 import scala.Option;
 import scala.collection.immutable.Seq;
 
-/** Finds the Delta tables that a step of an unresolved plan names. Delta opens a table's log to resolve it, whatever the command. */
-record DeltaLogs(SparkSession session) {
-    /** The paths of those that the step or its fields name. */
-    Stream<String> namedBy(LogicalPlan step) {
+/** Finds the paths of the tables that a step of an unresolved plan, or one of its fields, names. */
+record NamedTables(SparkSession session) {
+    Stream<String> all(LogicalPlan step) {
+        return inStep(step, true);
+    }
+
+    /** Delta opens a table's log to resolve it, whatever the command. */
+    Stream<String> withLogs(LogicalPlan step) {
         // Delta's own commands look for a log whatever the catalog says of a table. A clone also reads a Parquet
         // table's footers.
-        boolean anySource = AllowList.isDeltas(step) || step.nodeName().equals("CloneTableStatement");
+        return inStep(step, AllowList.isDeltas(step) || step.nodeName().equals("CloneTableStatement"));
+    }
+
+    private Stream<String> inStep(LogicalPlan step, boolean anySource) {
         return Stream.concat(Stream.of(step), Scala.list(step.productIterator().toList()).stream())
                 .flatMap(part -> namedBy(part, anySource));
     }
@@ -77,7 +86,20 @@ record DeltaLogs(SparkSession session) {
         }
         var table = Failable.get(() -> catalog.getTableRawMetadata(identifier));
         return anySource || table.provider().exists("delta"::equalsIgnoreCase)
-                ? Scala.list(table.storage().locationUri().toList()).stream().map(uri -> new Path(uri).toString())
+                ? locationOf(table.storage()).flatMap(own -> Stream.concat(Stream.of(own), partitionsOutside(own, table)))
                 : Stream.empty();
+    }
+
+    private Stream<String> partitionsOutside(String location, CatalogTable table) {
+        if (!table.tracksPartitionsInCatalog() || table.partitionColumnNames().isEmpty()) {
+            return Stream.empty();
+        }
+        return Scala.list(session.sessionState().catalog().listPartitions(table.identifier(), Option.empty())).stream()
+                .flatMap(partition -> locationOf(partition.storage()))
+                .filter(path -> !path.startsWith(location + "/"));
+    }
+
+    private static Stream<String> locationOf(CatalogStorageFormat storage) {
+        return Scala.list(storage.locationUri().toList()).stream().map(uri -> new Path(uri).toString());
     }
 }

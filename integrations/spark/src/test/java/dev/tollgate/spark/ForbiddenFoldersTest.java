@@ -1,0 +1,146 @@
+package dev.tollgate.spark;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tollgate.spark.plan.Folder;
+import dev.tollgate.spark.plan.Folders;
+import dev.tollgate.spark.plan.ForbiddenFolders;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSDataInputStream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.RawLocalFileSystem;
+import org.apache.hadoop.security.AccessControlException;
+import org.apache.spark.SparkConf;
+import org.apache.spark.sql.SparkSession;
+import org.apache.spark.sql.api.java.UDF1;
+import org.apache.spark.sql.types.DataTypes;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The wards stay at sin. The trial's {@code Copies} has real executors and mounts. */
+class ForbiddenFoldersTest {
+    @TempDir
+    Path lake;
+
+    private Path wards;
+    private Path file;
+
+    /** Its host's name says what it allows. */
+    public static final class Store extends RawLocalFileSystem {
+        private URI uri = URI.create("store:///");
+
+        @Override
+        public void initialize(URI name, Configuration conf) throws IOException {
+            super.initialize(name, conf);
+            uri = name;
+        }
+
+        @Override
+        public URI getUri() {
+            return uri == null ? URI.create("store:///") : uri;
+        }
+
+        @Override
+        public FileStatus[] listStatus(org.apache.hadoop.fs.Path folder) throws IOException {
+            return switch (uri.getHost()) {
+                case "nothing" -> throw new AccessControlException("Permission denied");
+                case "broken" -> throw new IOException("The name node is in safe mode.");
+                default -> super.listStatus(folder);
+            };
+        }
+
+        @Override
+        public FSDataInputStream open(org.apache.hadoop.fs.Path file, int bufferSize) throws IOException {
+            if (!uri.getHost().equals("reading")) {
+                throw new AccessDeniedException(file.toString());
+            }
+            return super.open(file, bufferSize);
+        }
+    }
+
+    @BeforeEach
+    void createFiles() throws IOException {
+        wards = lake.resolve("wards");
+        file = Files.writeString(Files.createDirectories(wards.resolve("day=1")).resolve("rows.csv"), "Ada");
+    }
+
+    @Test
+    void noUdfRunsWhereItCouldOpenAForbiddenFile() {
+        SparkConf conf = LocalSpark.settings(lake)
+                .set("spark.plugins", TollgatePlugin.class.getName())
+                .set("spark.ui.enabled", "false")
+                .set("spark.driver.host", "127.0.0.1")
+                .set("spark.tollgate.folder.copied.sites", "fra")
+                .set("spark.tollgate.folder.wards.path", wards.toString())
+                .set("spark.tollgate.folder.wards.sites", "sin")
+                .set("spark.tollgate.folder.wards.allowedSites", "sin");
+
+        assertThatThrownBy(() -> {
+                    try (SparkSession spark = SparkSession.builder().master("local").config(conf).create()) {
+                        spark.udf()
+                                .register("cat", (UDF1<String, String>) name -> Files.readString(Path.of(name)), DataTypes.StringType);
+                        throw new IllegalStateException("It read " + spark.sql("SELECT cat('" + file + "')").first());
+                    }
+                })
+                .hasMessageContaining("wards may reach only [sin]. This process is at [fra]");
+    }
+
+    @Test
+    void onlyAnAllowedSiteMayReadIt() {
+        for (String store : List.of("file:", "store://reading")) {
+            assertThatCode(() -> check(store, true, "sin")).doesNotThrowAnyException();
+            assertThatThrownBy(() -> check(store, true, "fra")).hasMessageContaining("could read");
+            assertThatThrownBy(() -> check(store, true, "fra", "sin")).hasMessageContaining("could read");
+            assertThatThrownBy(() -> check(store, true)).hasMessageContaining("no known site");
+        }
+    }
+
+    @Test
+    void anotherSiteMayListItOnlyIfItsAggregatesMayLeave() {
+        assertThatCode(() -> check("store://listing", true, "fra")).doesNotThrowAnyException();
+        assertThatThrownBy(() -> check("store://listing", false, "fra"))
+                .hasMessageContaining("could see into")
+                .hasMessageNotContaining("day=1");
+    }
+
+    @Test
+    void aFolderThatIsClosedOrMissingPasses() {
+        for (boolean summed : List.of(true, false)) {
+            assertThatCode(() -> check("store://nothing", summed, "fra")).doesNotThrowAnyException();
+            assertThatCode(() -> check("file:/unmounted", summed, "fra")).doesNotThrowAnyException();
+        }
+    }
+
+    @Test
+    void aStoreThatFailsIsNotTakenForClosed() {
+        assertThatThrownBy(() -> check("store://broken", true, "fra")).hasMessageContainingAll("cannot tell", "safe mode");
+    }
+
+    @Test
+    void itsPrimaryIsForbiddenToo() {
+        Folder folder = new Folder(
+                "wards", "file:" + lake + "/unmounted/", List.of("iad", "sin"), List.of("iad", "sin"), true, "file:" + wards + "/", null);
+
+        assertThatThrownBy(() -> check(folder, List.of("fra"))).hasMessageContaining("could read");
+    }
+
+    private void check(String store, boolean aggregatesMayLeave, String... here) {
+        check(new Folder("wards", store + wards + "/", List.of("sin"), List.of("sin"), aggregatesMayLeave), List.of(here));
+    }
+
+    private static void check(Folder folder, List<String> here) {
+        Configuration conf = new Configuration();
+        conf.setClass("fs.store.impl", Store.class, FileSystem.class);
+        conf.setBoolean("fs.store.impl.disable.cache", true);
+        new ForbiddenFolders(new Folders(List.of(folder), "fra"), conf, here).check();
+    }
+}
