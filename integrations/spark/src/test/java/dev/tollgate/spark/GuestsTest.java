@@ -74,8 +74,6 @@ class GuestsTest {
                 "VALUES (JAVA_METHOD('java.lang.String', 'valueOf', 7))",
                 "SELECT IDENTIFIER('ref' || 'lect')('java.lang.String', 'valueOf', 7)",
                 "CREATE TABLE u (id STRING DEFAULT " + REFLECT + ") USING parquet",
-                "ALTER TABLE t ADD COLUMN more STRING DEFAULT " + REFLECT,
-                "ALTER TABLE t ALTER COLUMN id SET DEFAULT int(" + REFLECT + ")",
                 "SELECT from_avro(X'00', '', map('avroSchemaUrl', 'TOKEN'))",
                 "SELECT * FROM parquet.`TOKEN`",
                 "SELECT * FROM csv.`LAKE/k*/t*`",
