@@ -85,10 +85,15 @@ class ForbiddenFoldersTest {
                 .set("spark.tollgate.folder.wards.allowedSites", "sin");
 
         assertThatThrownBy(() -> {
-                    try (SparkSession spark = SparkSession.builder().master("local").config(conf).create()) {
+                    try (SparkSession spark =
+                            SparkSession.builder().master("local").config(conf).create()) {
                         spark.udf()
-                                .register("cat", (UDF1<String, String>) name -> Files.readString(Path.of(name)), DataTypes.StringType);
-                        throw new IllegalStateException("It read " + spark.sql("SELECT cat('" + file + "')").first());
+                                .register(
+                                        "cat",
+                                        (UDF1<String, String>) name -> Files.readString(Path.of(name)),
+                                        DataTypes.StringType);
+                        throw new IllegalStateException("It read "
+                                + spark.sql("SELECT cat('" + file + "')").first());
                     }
                 })
                 .hasMessageContaining("wards may reach only [sin]. This process is at [fra]");
@@ -122,19 +127,28 @@ class ForbiddenFoldersTest {
 
     @Test
     void aStoreThatFailsIsNotTakenForClosed() {
-        assertThatThrownBy(() -> check("store://broken", true, "fra")).hasMessageContainingAll("cannot tell", "safe mode");
+        assertThatThrownBy(() -> check("store://broken", true, "fra"))
+                .hasMessageContainingAll("cannot tell", "safe mode");
     }
 
     @Test
     void itsPrimaryIsForbiddenToo() {
         Folder folder = new Folder(
-                "wards", "file:" + lake + "/unmounted/", List.of("iad", "sin"), List.of("iad", "sin"), true, "file:" + wards + "/", null);
+                "wards",
+                "file:" + lake + "/unmounted/",
+                List.of("iad", "sin"),
+                List.of("iad", "sin"),
+                true,
+                "file:" + wards + "/",
+                null);
 
         assertThatThrownBy(() -> check(folder, List.of("fra"))).hasMessageContaining("could read");
     }
 
     private void check(String store, boolean aggregatesMayLeave, String... here) {
-        check(new Folder("wards", store + wards + "/", List.of("sin"), List.of("sin"), aggregatesMayLeave), List.of(here));
+        check(
+                new Folder("wards", store + wards + "/", List.of("sin"), List.of("sin"), aggregatesMayLeave),
+                List.of(here));
     }
 
     private static void check(Folder folder, List<String> here) {

@@ -35,7 +35,8 @@ class GuestsTest {
 
     @BeforeAll
     static void start() throws IOException {
-        Path token = Files.writeString(Files.createDirectories(lake.resolve("keys")).resolve("token"), "for-all");
+        Path token =
+                Files.writeString(Files.createDirectories(lake.resolve("keys")).resolve("token"), "for-all");
         Files.createSymbolicLink(Files.createDirectories(lake.resolve("own")).resolve("link"), token);
         server = LocalSpark.withRules(lake, Map.of("spark.tollgate.tokenFile", token.toString()));
         server.sql("CREATE TABLE t (id INT) USING parquet");

@@ -31,12 +31,14 @@ class PartitionValuesTest {
 
     @BeforeAll
     static void start() throws IOException {
-        Map<String, String> settings = new HashMap<>(Map.of("spark.tollgate.folder.counted.aggregatesMayLeave", "true"));
+        Map<String, String> settings =
+                new HashMap<>(Map.of("spark.tollgate.folder.counted.aggregatesMayLeave", "true"));
         for (String name : List.of("wards", "counted")) {
             String key = "spark.tollgate.folder." + name;
             Path folder = lake.resolve(name + "/origin=sin");
             settings.putAll(Map.of(key + ".path", "" + folder, key + ".sites", "sin", key + ".allowedSites", "sin"));
-            Files.writeString(Files.createDirectories(folder.resolve("who=" + SECRET)).resolve("rows.csv"), "1\n");
+            Files.writeString(
+                    Files.createDirectories(folder.resolve("who=" + SECRET)).resolve("rows.csv"), "1\n");
         }
         Files.createSymbolicLink(
                 Files.createDirectories(lake.resolve("own/linked")).resolve("origin=sin"),
@@ -100,19 +102,22 @@ class PartitionValuesTest {
 
     @Test
     void aReaderDoesNotListItEither() {
-        assertThatThrownBy(() -> spark.read().schema("id INT").csv(lake + "/wards").inputFiles())
+        assertThatThrownBy(
+                        () -> spark.read().schema("id INT").csv(lake + "/wards").inputFiles())
                 .hasMessageContaining("wards may reach only [sin]. Spark would list");
     }
 
     @Test
     void partitionValuesMayLeaveWhereAGroupsKeysMay() {
-        assertThat(spark.sql("SHOW PARTITIONS counted").collectAsList().get(0).getString(0)).contains(SECRET);
+        assertThat(spark.sql("SHOW PARTITIONS counted").collectAsList().get(0).getString(0))
+                .contains(SECRET);
     }
 
     @Test
     void suchATableCanStillBeDropped() {
         spark.sql("DROP TABLE unwanted");
 
-        assertThat(spark.sessionState().catalog().externalCatalog().tableExists("default", "unwanted")).isFalse();
+        assertThat(spark.sessionState().catalog().externalCatalog().tableExists("default", "unwanted"))
+                .isFalse();
     }
 }

@@ -141,7 +141,9 @@ final class Comparison {
     /** One loses a few rows, and one broadcasts a table that should stay at the driver's site. */
     private void plantBugs(Desk desk) {
         desk.onBoth(Action.CLEAR, "");
-        MarkedTables.all().stream().filter(MarkedTables.Table::reachesDriver).forEach(table -> desk.onBoth(Action.SQL, table.definition(lake)));
+        MarkedTables.all().stream()
+                .filter(MarkedTables.Table::reachesDriver)
+                .forEach(table -> desk.onBoth(Action.SQL, table.definition(lake)));
         for (String sql : ResidencyAudit.PROBES) {
             Desk.Finding finding = desk.compare("probe", Action.SQL, sql);
             checks.that(finding.verdict() == Verdict.EQUAL, sql + " was " + finding);

@@ -35,10 +35,14 @@ record Copies(Trial trial) {
         // Only this driver has the folder read-only, so each executor could write it.
         Path other = Files.createDirectory(trial.lake.root().resolve("other"));
         Map<String, String> more = Map.of(
-                "spark.tollgate.folder.other.path", other.toString(),
-                "spark.tollgate.folder.other.primary", other.toString(),
-                "spark.tollgate.folder.other.sites", "iad,sin",
-                "spark.cores.max", "1");
+                "spark.tollgate.folder.other.path",
+                other.toString(),
+                "spark.tollgate.folder.other.primary",
+                other.toString(),
+                "spark.tollgate.folder.other.sites",
+                "iad,sin",
+                "spark.cores.max",
+                "1");
         refused(
                 "writable-executor",
                 Lake.readOnly(copied, other),
@@ -50,7 +54,8 @@ record Copies(Trial trial) {
     void readersDoNotStart() throws Exception {
         List<String> prefix = new ArrayList<>(Lake.readOnly(trial.lake.copied()));
         Map<String, String> more = Map.of(
-                "spark.tollgate.folder.customers.path", trial.lake.root().resolve("customers").toString(),
+                "spark.tollgate.folder.customers.path",
+                        trial.lake.root().resolve("customers").toString(),
                 "spark.tollgate.folder.customers.allowedSites", "ams",
                 "spark.tollgate.folder.customers.aggregatesMayLeave", "true",
                 "spark.cores.max", "1");

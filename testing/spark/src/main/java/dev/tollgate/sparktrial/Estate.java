@@ -194,7 +194,9 @@ final class Estate {
                     folder.path().toString());
             settings.put("spark.tollgate.folder." + folder.name() + ".sites", String.join(",", folder.sites()));
             if (folder.sites().size() > 1) {
-                settings.put("spark.tollgate.folder." + folder.name() + ".primary", folder.path().toString());
+                settings.put(
+                        "spark.tollgate.folder." + folder.name() + ".primary",
+                        folder.path().toString());
             }
         }
         if (secure != null) {

@@ -61,7 +61,8 @@ record HostViews(Processes processes, Map<String, String> settings) {
         Path java = script(
                 name + "-java/bin/java",
                 HIDE + steps + "exec '" + System.getProperty("java.home") + "/bin/java' \"$@\"");
-        return Map.of("spark.executorEnv.JAVA_HOME", java.getParent().getParent().toString());
+        return Map.of(
+                "spark.executorEnv.JAVA_HOME", java.getParent().getParent().toString());
     }
 
     /** The settings' prefix for each local folder. In shadow mode, plain Spark reads them anywhere. */

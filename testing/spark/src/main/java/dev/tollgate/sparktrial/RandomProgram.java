@@ -49,7 +49,9 @@ final class RandomProgram {
         // Random's first numbers are nearly the same for neighbouring seeds.
         random = new Random(new SplittableRandom(seed).nextLong());
         sql = new RandomSql(random, lake, table -> spark.sql(table.definition(lake)));
-        MarkedTables.all().stream().filter(MarkedTables.Table::reachesDriver).forEach(table -> spark.sql(table.definition(lake)));
+        MarkedTables.all().stream()
+                .filter(MarkedTables.Table::reachesDriver)
+                .forEach(table -> spark.sql(table.definition(lake)));
         spark.udf().register("twice", (UDF1<Long, Long>) v -> v == null ? null : 2 * v, DataTypes.LongType);
         spark.udf()
                 .register(

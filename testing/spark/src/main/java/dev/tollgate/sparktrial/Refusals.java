@@ -132,7 +132,8 @@ record Refusals(Trial trial, Analyst analyst) {
     private void namesThatStayAbroad() {
         Path visits = trial.lake.root().resolve("visits");
         String table = "CREATE TABLE visits USING parquet %s LOCATION '" + visits + "'";
-        trial.reference.rows(table.formatted("PARTITIONED BY (origin, who)") + " AS SELECT 1 AS id, 'iad' AS origin, 'ada' AS who");
+        trial.reference.rows(
+                table.formatted("PARTITIONED BY (origin, who)") + " AS SELECT 1 AS id, 'iad' AS origin, 'ada' AS who");
         String stay = "visits-iad may reach only [iad]";
         refused("SELECT count(*) FROM parquet.`" + visits + "`", stay);
         refused(Cells.INPUT_FILES.of("SELECT * FROM parquet.`" + visits + "`"), stay);

@@ -56,7 +56,10 @@ record Thrift(Trial trial, Path distribution) {
                 "CREATE TABLE own (id INT) ROW FORMAT SERDE 'org.apache.hadoop.hive.serde2.OpenCSVSerde'");
         String printed = beeline(port, "mallory", String.join("; ", reads));
         trial.checks.that(
-                printed.lines().filter(line -> line.matches("Error: .*could read this server's token.*")).count() == reads.size()
+                printed.lines()
+                                        .filter(line -> line.matches("Error: .*could read this server's token.*"))
+                                        .count()
+                                == reads.size()
                         && !printed.contains(Files.readString(token)),
                 "a user's code was not refused");
     }

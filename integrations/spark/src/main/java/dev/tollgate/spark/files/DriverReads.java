@@ -118,7 +118,8 @@ public record DriverReads(SparkSession session, Settings settings) {
         } else if (command instanceof AlterTableSetLocationCommand move) {
             checkListing(move.location());
         } else if (command instanceof AlterTableAddPartitionCommand add) {
-            Scala.list(add.partitionSpecsAndLocs()).forEach(partition -> Scala.list(partition._2().toList()).forEach(this::checkListing));
+            Scala.list(add.partitionSpecsAndLocs())
+                    .forEach(partition -> Scala.list(partition._2().toList()).forEach(this::checkListing));
         }
     }
 
@@ -154,7 +155,9 @@ public record DriverReads(SparkSession session, Settings settings) {
         }
         String format = source.toLowerCase(Locale.ROOT);
         boolean infers = INFER_FROM_ROWS.contains(format) || INFER_IN_DRIVER.contains(format);
-        if (OPEN_NOTHING.contains(format) || (infers && hasSchema) || settings.folders().residency().isAnywhere()) {
+        if (OPEN_NOTHING.contains(format)
+                || (infers && hasSchema)
+                || settings.folders().residency().isAnywhere()) {
             return;
         }
         // Delta takes a version or a time from the end of a path.
@@ -184,15 +187,17 @@ public record DriverReads(SparkSession session, Settings settings) {
         qualified(pattern).forEach(path -> checkListing(settings.folders().residencyMatching(path)));
         for (Path match : matches(pattern)) {
             checkListing(settings.folders().residencyUnder(match));
-            PartitionLinks.under(match).forEach(link -> checkListing(settings.folders().residencyUnder(link)));
+            PartitionLinks.under(match)
+                    .forEach(link -> checkListing(settings.folders().residencyUnder(link)));
         }
     }
 
     /** It names no path, since that may be a partition's. */
     private void checkListing(Residency rows) {
         if (!rows.ofAggregates().allows(settings.home())) {
-            throw new PlacementException(rows.ofAggregates() + " Spark would list this table's partitions on the driver, at "
-                    + settings.home() + ". Use a driver at one of those sites, or a table without that folder.");
+            throw new PlacementException(rows.ofAggregates()
+                    + " Spark would list this table's partitions on the driver, at " + settings.home()
+                    + ". Use a driver at one of those sites, or a table without that folder.");
         }
     }
 
@@ -217,7 +222,8 @@ public record DriverReads(SparkSession session, Settings settings) {
     /** None for a text that is no path, which Spark cannot open either. */
     private Stream<Path> qualified(String path) {
         try {
-            return Stream.of(Plans.qualified(new Path(path), session.sessionState().newHadoopConf()));
+            return Stream.of(
+                    Plans.qualified(new Path(path), session.sessionState().newHadoopConf()));
         } catch (IllegalArgumentException | UncheckedIOException noPath) {
             return Stream.empty();
         }

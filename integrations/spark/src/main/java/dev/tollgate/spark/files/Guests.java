@@ -67,10 +67,12 @@ public final class Guests {
             ScriptTransformation.class);
 
     /** Another, such as JDBC's or Kafka's, takes classes and files among its options. */
-    private static final Pattern FORMAT = Pattern.compile("(?i)parquet|orc|avro|csv|json|xml|text|binaryFile|delta|iceberg");
+    private static final Pattern FORMAT =
+            Pattern.compile("(?i)parquet|orc|avro|csv|json|xml|text|binaryFile|delta|iceberg");
 
     /** Spark passes each option on to Hadoop, all of whose settings have a dot. The others that it leaves out name files. */
-    private static final Pattern OPTION = Pattern.compile("(?i)(?!paths$|.*(url|xsd))[\\w-]+|tollgate\\.pattern\\.\\d+");
+    private static final Pattern OPTION =
+            Pattern.compile("(?i)(?!paths$|.*(url|xsd))[\\w-]+|tollgate\\.pattern\\.\\d+");
 
     /** A name without a dot is a variable. The last is one that the extension sets. */
     private static final Pattern SETTING = Pattern.compile("[^.]*|spark\\.tollgate\\..*"
@@ -131,7 +133,8 @@ public final class Guests {
             }
             return (Expression) plain.lookupFunction(function, arguments);
         };
-        extensions.injectFunction(new Tuple3<>(function, plain.lookupFunction(function).get(), guarded));
+        extensions.injectFunction(
+                new Tuple3<>(function, plain.lookupFunction(function).get(), guarded));
     }
 
     private static void check(SparkSession session, LogicalPlan step) {
@@ -205,7 +208,8 @@ public final class Guests {
     static void checkMatch(Path match, Settings settings) {
         String path = Folder.normal(match);
         boolean known = settings.folders().all().stream()
-                .anyMatch(folder -> path.startsWith(folder.path()) || folder.path().startsWith(path));
+                .anyMatch(folder ->
+                        path.startsWith(folder.path()) || folder.path().startsWith(path));
         if (!known || Folders.isUnder(token(settings), match)) {
             throw refusal("The path " + match + ", which lies outside the known folders,");
         }

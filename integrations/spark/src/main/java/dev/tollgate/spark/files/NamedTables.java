@@ -86,7 +86,8 @@ record NamedTables(SparkSession session) {
         }
         var table = Failable.get(() -> catalog.getTableRawMetadata(identifier));
         return anySource || table.provider().exists("delta"::equalsIgnoreCase)
-                ? locationOf(table.storage()).flatMap(own -> Stream.concat(Stream.of(own), partitionsOutside(own, table)))
+                ? locationOf(table.storage())
+                        .flatMap(own -> Stream.concat(Stream.of(own), partitionsOutside(own, table)))
                 : Stream.empty();
     }
 

@@ -47,7 +47,8 @@ public record Folders(List<Folder> all, String home) {
     /** The rules of a file, or of all the files in a folder. */
     public Residency residencyUnder(Path path) {
         return Residency.all(Stream.concat(Stream.of(path), copiedFrom(path))
-                .map(own -> new Residency(around(own)).and(new RealPaths(residency().sources()).residency(own))));
+                .map(own ->
+                        new Residency(around(own)).and(new RealPaths(residency().sources()).residency(own))));
     }
 
     /** A primary copy has the rows, and so the rules, of the driver's. */

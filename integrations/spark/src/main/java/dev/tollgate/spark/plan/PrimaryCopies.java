@@ -72,7 +72,8 @@ record PrimaryCopies(Folders folders, Configuration conf) {
         }
         Map<String, Version> primary =
                 list(folder, parts.stream().map(folder::inPrimary).toList(), folder::fromPrimary);
-        if (primary.isEmpty() && entries(new Path(requireNonNull(folder.primary()))).isEmpty()) {
+        if (primary.isEmpty()
+                && entries(new Path(requireNonNull(folder.primary()))).isEmpty()) {
             throw new PlacementException("The driver sees nothing in " + folder.primary() + ", the primary copy of "
                     + folder.name() + ", so it cannot tell whether its own copy lags. Mount it at " + folders.home()
                     + ". If it is truly empty, put a file named _SUCCESS in it.");
@@ -102,9 +103,9 @@ record PrimaryCopies(Folders folders, Configuration conf) {
                         .skip(depth)
                         .collect(Collectors.joining("/")))
                 .map(rest -> new Path(folder.primary() + rest))
-                .flatMap(glob -> Scala.list(SparkHadoopUtil.get()
-                                .globPath(Failable.get(() -> glob.getFileSystem(conf)), glob))
-                        .stream())
+                .flatMap(glob ->
+                        Scala.list(SparkHadoopUtil.get().globPath(Failable.get(() -> glob.getFileSystem(conf)), glob))
+                                .stream())
                 .map(folder::fromPrimary)
                 .filter(path -> holds(folder, path));
     }

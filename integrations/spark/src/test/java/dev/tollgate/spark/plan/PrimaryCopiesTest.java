@@ -124,7 +124,8 @@ class PrimaryCopiesTest {
         createTable();
         FileUtils.cleanDirectory(primary.toFile());
 
-        assertThatThrownBy(() -> scanned(spark.table("t").where("day = 2"))).hasMessageContaining("the primary copy of");
+        assertThatThrownBy(() -> scanned(spark.table("t").where("day = 2")))
+                .hasMessageContaining("the primary copy of");
     }
 
     @Test
@@ -151,7 +152,8 @@ class PrimaryCopiesTest {
     void thePrimaryHasTheFoldersRules() {
         folders = new Folders(List.of(copied(List.of("fra", "sin"))), "fra");
 
-        assertThat(folders.residencyOfCopy(path("primary/t/day=1/rows.csv")).allows("iad")).isFalse();
+        assertThat(folders.residencyOfCopy(path("primary/t/day=1/rows.csv")).allows("iad"))
+                .isFalse();
     }
 
     private Folder copied(List<String> allowed) {
