@@ -4,6 +4,7 @@ import dev.tollgate.ports.Ports;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -44,7 +45,7 @@ record Thrift(Trial trial, Path distribution) {
                     "CREATE TEMPORARY VIEW customers USING parquet OPTIONS (path '"
                             + trial.lake.root().resolve("customers") + "')",
                     Sessions.WITH_SUBQUERY);
-            beeline(port, user, sql);
+            beeline(port, user, List.of(sql));
             Sessions.billedTo(trial, user);
         }
         List<String> reads = List.of(
@@ -54,7 +55,7 @@ record Thrift(Trial trial, Path distribution) {
                 "ADD JAR " + token,
                 "CREATE TEMPORARY FUNCTION own AS 'org.apache.hadoop.hive.ql.udf.generic.GenericUDFReflect'",
                 "CREATE TABLE own (id INT) ROW FORMAT SERDE 'org.apache.hadoop.hive.serde2.OpenCSVSerde'");
-        String printed = beeline(port, "mallory", String.join("; ", reads));
+        String printed = beeline(port, "mallory", reads);
         trial.checks.that(
                 printed.lines()
                                         .filter(line -> line.matches("Error: .*could read this server's token.*"))
@@ -65,8 +66,8 @@ record Thrift(Trial trial, Path distribution) {
     }
 
     /** Returns its output and its errors. */
-    private String beeline(int port, String user, String sql) throws Exception {
-        List<String> beeline = List.of(
+    private String beeline(int port, String user, List<String> statements) throws Exception {
+        List<String> beeline = new ArrayList<>(List.of(
                 "-cp",
                 classPath(),
                 "-Djline.terminal=jline.UnsupportedTerminal",
@@ -75,15 +76,14 @@ record Thrift(Trial trial, Path distribution) {
                 "-u",
                 "jdbc:hive2://127.0.0.1:" + port,
                 "-n",
-                user,
-                "-e",
-                sql);
+                user));
+        statements.forEach(sql -> beeline.addAll(List.of("-e", sql)));
         Path output = trial.processes.folder.resolve(user + ".out");
         ProcessBuilder client = trial.processes.java(user, List.of(), "127.0.0.1", beeline);
         Process process = trial.processes.start(client.redirectErrorStream(true).redirectOutput(output.toFile()));
         process.getOutputStream().close();
         Processes.await("the end of Beeline", () -> !process.isAlive());
-        String printed = Files.readString(output);
+        String printed = Files.readString(output, StandardCharsets.ISO_8859_1);
         printed.lines().filter(line -> line.matches("(Error|\\|).*")).forEach(System.out::println);
         return printed;
     }
