@@ -48,6 +48,8 @@ All that such a user can send is SQL and settings, and the allow list already cl
 Options and settings are the wide part: Spark hands both to Hadoop, which has settings that run a script. So those have lists of what is allowed.
 `reflect` is refused where its name is looked up, since Spark evaluates `VALUES` while it still analyzes. To infer a schema opens a file before any scan is checked, so paths are checked first.
 
+**What a real server showed.** With Hive's catalog, [Spark dropped the rule](bugs/bug-NEW3220-hive-drops-the-early-rules.md) that checks paths. Once it ran, it refused every statement: the JDBC driver sets its fetch size in each session, and the server copies its own `--hiveconf` options there.
+
 | option | why it lost |
 | --- | --- |
 | Read the token once, and delete the file | Code in the same JVM can read memory, and executors need the token too. |

@@ -30,6 +30,7 @@ public final class TollgateExtension implements SparkSessionExtensionsProvider {
         }
         Settings settings = checkedSettings();
         TollgatePlugin.checkHasSeen(settings.folders());
+        HiveAnalyzer.addTo(extensions);
         Caller.addTo(extensions, settings);
         Guests.addTo(extensions, settings);
         DriverReads.addTo(extensions, settings);

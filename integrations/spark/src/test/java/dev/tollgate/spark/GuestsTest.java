@@ -115,6 +115,7 @@ class GuestsTest {
             strings = {
                 "SET spark.sql.shuffle.partitions=3",
                 "SET day=3",
+                "SET hive.server2.thrift.resultset.default.fetch.size=1000",
                 "CREATE TEMPORARY VIEW v (id INT) USING csv OPTIONS (path 'LAKE/own/t', header true)",
                 "CREATE TABLE plain (id INT) USING orc",
                 "CREATE TEMPORARY FUNCTION twice(n INT) RETURNS INT RETURN 2 * n",

@@ -9,6 +9,7 @@ import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.settings.Settings;
 import java.io.File;
 import java.util.List;
+import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.apache.hadoop.fs.Path;
@@ -74,10 +75,14 @@ public final class Guests {
     private static final Pattern OPTION =
             Pattern.compile("(?i)(?!paths$|.*(url|xsd))[\\w-]+|tollgate\\.pattern\\.\\d+");
 
-    /** A name without a dot is a variable. The last is one that the extension sets. */
+    /** A name without a dot is a variable. Hive's JDBC driver sets the last but one, and the extension the last. */
     private static final Pattern SETTING = Pattern.compile("[^.]*|spark\\.tollgate\\..*"
-            + "|spark\\.(sql|databricks\\.delta)\\.(?!catalog\\.|sources\\.(default|useV1)|(?i:.*(class|provider|python|pyspark))).*"
-            + "|spark\\.scheduler\\.pool|mapreduce\\.fileoutputcommitter\\.algorithm\\.version");
+            + "|spark\\.(sql|databricks\\.delta)\\.(?!analyzer\\.|catalog\\.|sources\\.(default|useV1)|(?i:.*(class|provider|python|pyspark))).*"
+            + "|spark\\.scheduler\\.pool|hive\\.server2\\.thrift\\.resultset\\..*"
+            + "|mapreduce\\.fileoutputcommitter\\.algorithm\\.version");
+
+    /** Each session gets the server's own {@code --hiveconf} options, which are system properties. A client may change those later. */
+    private static final Properties AT_START = (Properties) System.getProperties().clone();
 
     private Guests() {}
 
@@ -199,6 +204,7 @@ public final class Guests {
     /** A session begins with a copy of all the application's settings. */
     private static void checkSetting(SparkSession session, String key, String value) {
         if (!SETTING.matcher(key).matches()
+                && !value.equals(AT_START.getProperty(key))
                 && !value.equals(session.sparkContext().conf().get(key, null))) {
             throw refusal("The setting " + key);
         }
