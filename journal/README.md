@@ -50,6 +50,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Restoring a cell as a new generation](restore.md)
 - [Recovering from an overload, and losses near the peak](overload.md)
 - [The feature level](feature-level.md)
+- [Uniting 0.5.0 with the unreleased features](union.md)
 - [Old data migrates once](old-data-migrates-once.md)
 - [Splitting what every feature touches](room-to-grow.md)
 - [Founding, and cells that go back in time](founding.md)
@@ -94,6 +95,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Reading buckets with no mount](object-stores.md)
 - [Spark's shadow mode](spark-shadow.md)
 - [Three refusals in place of three guesses in Spark](spark-refusals.md)
+- [Four leaks around Spark's plans](spark-leaks.md)
 - [Broken reads](relay-broken-reads.md)
 - [How copies of a file are compared](comparing-copies.md)
 - [Reading a far site's files in two round trips](remote-reads.md)

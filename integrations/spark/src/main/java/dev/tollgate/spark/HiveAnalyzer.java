@@ -43,7 +43,9 @@ final class HiveAnalyzer {
 
     static void addTo(SparkSessionExtensions extensions) {
         extensions.injectCheckRule(session -> {
-            if (!session.conf().get(StaticSQLConf.CATALOG_IMPLEMENTATION().key()).equals("hive")) {
+            if (!session.conf()
+                    .get(StaticSQLConf.CATALOG_IMPLEMENTATION().key())
+                    .equals("hive")) {
                 return plan -> BoxedUnit.UNIT;
             }
             try {

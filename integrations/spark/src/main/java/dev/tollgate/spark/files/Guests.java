@@ -82,7 +82,8 @@ public final class Guests {
             + "|mapreduce\\.fileoutputcommitter\\.algorithm\\.version");
 
     /** Each session gets the server's own {@code --hiveconf} options, which are system properties. A client may change those later. */
-    private static final Properties AT_START = (Properties) System.getProperties().clone();
+    private static final Properties AT_START =
+            (Properties) System.getProperties().clone();
 
     private Guests() {}
 
