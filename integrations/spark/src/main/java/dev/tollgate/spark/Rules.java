@@ -21,6 +21,7 @@ import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.ColumnarRule;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
+import org.apache.spark.sql.internal.SQLConf$;
 import scala.runtime.BoxedUnit;
 
 /** What the extension adds to Spark's planning. */
@@ -35,9 +36,14 @@ final class Rules {
             "spark.sql.optimizer.runtime.bloomFilter.enabled",
             "spark.sql.sources.v2.bucketing.enabled");
 
+    /** Spark's experimental analyzer runs none of an extension's rules. It acts before any rule could turn it off. */
+    private static final List<String> OTHER_ANALYZER = List.of(
+            "spark.sql.analyzer.singlePassResolver.enabled", "spark.sql.analyzer.singlePassResolver.dualRunWithLegacy");
+
     private Rules() {}
 
     static void addTo(SparkSessionExtensions extensions, Folders folders) {
+        refuseOtherAnalyzer(extensions);
         // It runs before each plan is optimized, so a SET cannot undo it.
         extensions.injectPlanNormalizationRule(session -> new Rule<LogicalPlan>() {
             @Override
@@ -82,6 +88,19 @@ final class Rules {
             public Rule<SparkPlan> preColumnarTransitions() {
                 return new PlanRule(session);
             }
+        });
+    }
+
+    /** A session may not change a static setting, and its first values are checked as Spark makes its analyzer. */
+    private static void refuseOtherAnalyzer(SparkSessionExtensions extensions) {
+        OTHER_ANALYZER.forEach(SQLConf$.MODULE$::registerStaticConfigKey);
+        extensions.injectCheckRule(session -> {
+            for (String key : OTHER_ANALYZER) {
+                if (Boolean.parseBoolean(session.conf().get(key, "false").strip())) {
+                    throw new PlacementException(key + " would skip Tollgate's checks. Leave it out.");
+                }
+            }
+            return plan -> BoxedUnit.UNIT;
         });
     }
 

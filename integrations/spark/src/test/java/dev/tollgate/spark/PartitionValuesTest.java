@@ -100,6 +100,18 @@ class PartitionValuesTest {
                 .hasMessageNotContaining(SECRET);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"enabled", "dualRunWithLegacy"})
+    void sparksOtherAnalyzerIsNoWayAround(String name) {
+        String key = "spark.sql.analyzer.singlePassResolver." + name;
+        assertThatThrownBy(() -> spark.newSession().sql("SET " + key + "=true")).hasMessageContaining("Cannot modify");
+
+        SparkSession connected = spark.newSession();
+        connected.sessionState().conf().setConfString(key, "true");
+        assertThatThrownBy(() -> connected.sql("SELECT * FROM wards"))
+                .hasMessageContaining("would skip Tollgate's checks");
+    }
+
     @Test
     void aReaderDoesNotListItEither() {
         assertThatThrownBy(
