@@ -58,7 +58,7 @@ record Thrift(Trial trial, Path distribution) {
         String printed = beeline(port, "mallory", reads);
         trial.checks.that(
                 printed.lines()
-                                        .filter(line -> line.matches("Error: .*could read this server's token.*"))
+                                        .filter(line -> line.matches(".*Error: .*could read this server's token.*"))
                                         .count()
                                 == reads.size()
                         && !printed.contains(Files.readString(token)),
@@ -84,7 +84,7 @@ record Thrift(Trial trial, Path distribution) {
         process.getOutputStream().close();
         Processes.await("the end of Beeline", () -> !process.isAlive());
         String printed = Files.readString(output, StandardCharsets.ISO_8859_1);
-        printed.lines().filter(line -> line.matches("(Error|\\|).*")).forEach(System.out::println);
+        printed.lines().filter(line -> line.matches("(.*Error: |\\|).*")).forEach(System.out::println);
         return printed;
     }
 
