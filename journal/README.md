@@ -48,6 +48,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [When a superseded promise ends](superseded-promises.md)
 - [Ownership that can move](ownership.md)
 - [Restoring a cell as a new generation](restore.md)
+- [A cell's grace: how a restore knows that the old cell has stopped](grace.md)
 - [Recovering from an overload, and losses near the peak](overload.md)
 - [The feature level](feature-level.md)
 - [Uniting 0.5.0 with the unreleased features](union.md)
@@ -97,6 +98,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Three refusals in place of three guesses in Spark](spark-refusals.md)
 - [Four leaks around Spark's plans](spark-leaks.md)
 - [Broken reads](relay-broken-reads.md)
+- [A relay claims its allowance in the ledger](claimed-allowances.md)
 - [How copies of a file are compared](comparing-copies.md)
 - [Reading a far site's files in two round trips](remote-reads.md)
 - [Sharing out a link](spare-links.md)

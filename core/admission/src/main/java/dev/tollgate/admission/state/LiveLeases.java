@@ -30,6 +30,7 @@ public final class LiveLeases {
     /** With the digests of all the earlier holders that it keeps. */
     private static final long RESUMPTION_BYTES = 1000;
 
+    private static final long BYTES_PER_ALLOWANCE = 100;
     private static final long BYTES_PER_CLAIM = Integer.BYTES + Long.BYTES;
     private static final int LISTS_OF_CLAIMS_PER_LEASE = 2;
     private static final int LISTS_OF_CLAIMS_PER_LINE = 6;
@@ -56,6 +57,14 @@ public final class LiveLeases {
 
     public Collection<HeldLease> all() {
         return Collections.unmodifiableCollection(byId.values());
+    }
+
+    /** The lease time by which all have run out unless they are renewed, the replaced ones too. */
+    public long lastDeadlineMs() {
+        return Stream.concat(byId.values().stream(), replaced.values().stream().map(ReplacedLease::lease))
+                .mapToLong(HeldLease::deadlineMs)
+                .max()
+                .orElse(0);
     }
 
     public Pins pins() {
@@ -116,6 +125,12 @@ public final class LiveLeases {
             String id = old.lease().id();
             replaced.put(id, old);
             pins.count(old.lease(), 1);
+            if (!old.hasSuccessor()) {
+                // No query can take this room over, and no release would ever forget the line.
+                firstOfALine.add(id);
+                countBytes(old, 1);
+                continue;
+            }
             List<String> line = predecessors.computeIfAbsent(old.successor(), successor -> new ArrayList<>());
             predecessors.getOrDefault(id, List.of()).stream()
                     .filter(replaced::containsKey)
@@ -159,7 +174,10 @@ public final class LiveLeases {
     private long textsAndClaimsOf(ReplacedLease old) {
         HeldLease lease = old.lease();
         Transfer.Line line = lease.transfer() == null ? null : lease.transfer().line();
+        List<Transfer.Claim> allowances =
+                lease.transfer() == null ? null : lease.transfer().claims();
         return Footprint.of(lease.id())
+                + (allowances == null ? 0 : BYTES_PER_ALLOWANCE * allowances.size())
                 + Footprint.of(line == null ? null : line.sites())
                 + Footprint.of(lease.run() == null ? null : lease.run().tenant())
                 + Footprint.of(
