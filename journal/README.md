@@ -96,6 +96,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Reading buckets with no mount](object-stores.md)
 - [Spark's shadow mode](spark-shadow.md)
 - [Three refusals in place of three guesses in Spark](spark-refusals.md)
+- [Four leaks around Spark's plans](spark-leaks.md)
 - [Broken reads](relay-broken-reads.md)
 - [A relay claims its allowance in the ledger](claimed-allowances.md)
 - [How copies of a file are compared](comparing-copies.md)
