@@ -56,18 +56,14 @@ class Clocked(Local):
 
     def await_date(self, ahead_s: int) -> None:
         def is_there() -> bool:
-            now = datetime.fromisoformat(
-                self.get("/v1/events?limit=1")["now"].replace("Z", "+00:00")
-            )
+            now = datetime.fromisoformat(self.get("/v1/events?limit=1")["now"].replace("Z", "+00:00"))
             return abs(now.timestamp() - time.time() - ahead_s) < 60
 
         need(until(is_there, 120), f"the cell's date to be {ahead_s} s ahead")
 
     def usage(self, ahead_s: int | None = None) -> Json:
         """Of all time, or from half an hour before that date."""
-        start = datetime.fromtimestamp(
-            0 if ahead_s is None else time.time() + ahead_s - 1800, timezone.utc
-        )
+        start = datetime.fromtimestamp(0 if ahead_s is None else time.time() + ahead_s - 1800, timezone.utc)
         words = (
             "--by",
             "tenant",
@@ -87,18 +83,12 @@ class Clocked(Local):
             "--out",
             self.folder / "trace.jsonl",
         )
-        return [
-            json.loads(line)
-            for line in (self.folder / "trace.jsonl").read_text().splitlines()
-        ]
+        return [json.loads(line) for line in (self.folder / "trace.jsonl").read_text().splitlines()]
 
 
 def admitted(report: Json) -> tuple[int, int]:
     """The dated queries, and the undated."""
-    dated, undated = (
-        sum(row["admitted"] for row in report.get(rows, []))
-        for rows in ("rows", "undated")
-    )
+    dated, undated = (sum(row["admitted"] for row in report.get(rows, [])) for rows in ("rows", "undated"))
     return dated, undated
 
 
@@ -141,9 +131,7 @@ def doubt(cluster: Clocked, outages: int = 1) -> Verdict:
     print(cluster.tollgate("usage", "--url", cluster.url(), "--by", "tenant").stdout)
     return (
         seen == ((1, outages), (2, outages - 1), 1, 2),
-        "dated and undated in the doubt: {}, and after it: {}. The last half hour has {}, and history {}".format(
-            *seen
-        ),
+        "dated and undated in the doubt: {}, and after it: {}. The last half hour has {}, and history {}".format(*seen),
     )
 
 
