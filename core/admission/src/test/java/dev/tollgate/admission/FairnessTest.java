@@ -53,7 +53,7 @@ class FairnessTest {
 
     @Test
     void aTenantsWaitingQueriesLeaveRoomForOthersAndForItsOwnPromptOnes() {
-        MemoryBudget memory = new MemoryBudget(LeaseMemory.UNBOUNDED, () -> 0, any -> 0);
+        MemoryBudget memory = new MemoryBudget(LeaseMemory.UNBOUNDED, () -> 0, any -> 0, any -> 0);
         Attempt hog = new Attempt(query("q", "hog", 1), 1, 60, 0, false);
         assertThat(IntStream.range(0, 200_000).filter(i -> memory.tryAdd(hog)).count())
                 .isEqualTo(100_000);
@@ -76,7 +76,7 @@ class FairnessTest {
                 return tenant.equals("hog") ? 700L * MemoryBudget.ORDINARY_BYTES : 0;
             }
         };
-        MemoryBudget memory = new MemoryBudget(leases, () -> 0, any -> 0);
+        MemoryBudget memory = new MemoryBudget(leases, () -> 0, any -> 0, any -> 0);
         Query more = query("q", "hog", 1);
         assertThat(IntStream.range(0, 1000).filter(i -> memory.tryAdd(new Attempt(more, 1, 60, 0, false))))
                 .hasSize(100);

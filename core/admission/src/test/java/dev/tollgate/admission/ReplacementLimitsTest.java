@@ -69,7 +69,7 @@ class ReplacementLimitsTest {
 
     @Test
     void waitingReplacementsLeaveSomeMemoryForANewcomer() {
-        MemoryBudget memory = new MemoryBudget(SMALL_HEAP, () -> 0, any -> 0);
+        MemoryBudget memory = new MemoryBudget(SMALL_HEAP, () -> 0, any -> 0, any -> 0);
         Query query = Query.of("q", 10, List.of(Input.of(List.of("a"), 1, 1)));
         Query flood = query.withTenant("flood").withReplaces("old");
         while (memory.tryAdd(new Attempt(flood, 1, 60, 0, false))) {
@@ -78,6 +78,27 @@ class ReplacementLimitsTest {
 
         assertThat(admitted).isGreaterThan(400);
         assertThat(memory.tryAdd(new Attempt(query, 1, 0, 0, false))).isTrue();
+    }
+
+    @Test
+    void leasesThatOthersHaveEndedCountInTheirTenantsShare() {
+        cell = new OneCell(ONE_SITE, FirstCopyPricing.POLICY, SMALL_HEAP);
+        Query tiny = Query.of("tiny", 10, List.of(Input.of(List.of("a"), 0, 0.001)));
+        for (; admitted < 5000; admitted++) {
+            String id = "v" + admitted;
+            cell.submit(0, Holder.named(tiny.withId(id).withTenant("flood"), "holder"), Query.MAX_LEASE_S);
+            runBriefly();
+            if (!cell.results.get(id).outcome().equals("admit")) {
+                break;
+            }
+            cell.leader.request(new Request.Complete(id, null, null), unheard -> {}, cell.now());
+        }
+        runBriefly();
+        cell.submit(0, tiny, Query.MAX_LEASE_S);
+        runBriefly();
+
+        assertThat(admitted).isBetween(880, 890);
+        assertThat(cell.results.get("tiny").outcome()).isEqualTo("admit");
     }
 
     @Test

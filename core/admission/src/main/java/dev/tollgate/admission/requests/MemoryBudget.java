@@ -39,11 +39,16 @@ public final class MemoryBudget {
     private final LeaseMemory leases;
     private final LongSupplier bytesOfReplacedLeases;
     private final ToLongFunction<String> replacedBytesOf;
+    private final ToLongFunction<String> endedBytesOf;
     private final Map<String, Long> undecidedBytesOf = new HashMap<>();
     private long undecidedBytes;
 
     public MemoryBudget(
-            LeaseMemory leases, LongSupplier bytesOfReplacedLeases, ToLongFunction<String> replacedBytesOf) {
+            LeaseMemory leases,
+            LongSupplier bytesOfReplacedLeases,
+            ToLongFunction<String> replacedBytesOf,
+            ToLongFunction<String> endedBytesOf) {
+        this.endedBytesOf = endedBytesOf;
         this.replacedBytesOf = replacedBytesOf;
         this.bytesOfReplacedLeases = bytesOfReplacedLeases;
         this.leases = leases;
@@ -85,7 +90,9 @@ public final class MemoryBudget {
     private boolean fitsBesideLeases(Attempt attempt, long bytes) {
         String tenant = attempt.query.tenant();
         long replacedBytes = bytesOfReplacedLeases.getAsLong();
-        long held = attempt.isQuote ? 0 : leases.bytesOf(tenant) + undecidedBytesOf.getOrDefault(tenant, 0L);
+        long held = attempt.isQuote
+                ? 0
+                : leases.bytesOf(tenant) + endedBytesOf.applyAsLong(tenant) + undecidedBytesOf.getOrDefault(tenant, 0L);
         long left = leases.freeBytes() - replacedBytes - undecidedBytes - bytes;
         if (attempt.query.replaces() == null || attempt.isQuote) {
             return held + bytes <= FairShare.HELD_PER_FREE * left;

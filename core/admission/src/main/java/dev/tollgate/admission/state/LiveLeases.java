@@ -43,6 +43,7 @@ public final class LiveLeases {
     private final Map<String, List<String>> predecessors = new HashMap<>();
     private final Pins pins;
     private final Map<String, Long> replacedBytesByTenant = new HashMap<>();
+    private final Map<String, Long> endedBytesByTenant = new HashMap<>();
     private final Set<String> firstOfALine = new HashSet<>();
     private long replacedBytes;
 
@@ -78,6 +79,11 @@ public final class LiveLeases {
 
     public long replacedBytesOf(String tenant) {
         return replacedBytesByTenant.getOrDefault(tenant, 0L);
+    }
+
+    /** Its leases that another caller has ended, and whose room is still kept. They are no replacements, so they count apart. */
+    public long endedBytesOf(String tenant) {
+        return endedBytesByTenant.getOrDefault(tenant, 0L);
     }
 
     /** How many of those that the held query has replaced still keep their room. */
@@ -166,8 +172,8 @@ public final class LiveLeases {
         long own = textsAndClaimsOf(old);
         long bytes = sign * (REPLACED_LEASE_BYTES + (own > REPLACED_LEASE_BYTES ? own : 0));
         replacedBytes += bytes;
-        replacedBytesByTenant.merge(
-                run == null ? "" : run.tenant(), bytes, (held, more) -> held + more == 0 ? null : held + more);
+        Map<String, Long> byTenant = old.hasSuccessor() ? replacedBytesByTenant : endedBytesByTenant;
+        byTenant.merge(run == null ? "" : run.tenant(), bytes, (held, more) -> held + more == 0 ? null : held + more);
     }
 
     /** In bytes. It errs high, since a line's leases share their names. */
