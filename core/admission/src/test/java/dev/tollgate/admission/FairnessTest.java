@@ -86,7 +86,7 @@ class FairnessTest {
         assertThat(memory.tryAdd(new Attempt(more.withTenant("other"), 1, 0, 0, false)))
                 .isTrue();
 
-        MemoryBudget unheard = new MemoryBudget(leases, () -> 380_000, any -> 380_000);
+        MemoryBudget unheard = new MemoryBudget(leases, () -> 380_000, any -> 380_000, any -> 0);
         assertThat(unheard.tryAdd(new Attempt(more.withReplaces("old"), 1, 0, 0, false)))
                 .isFalse();
         assertThat(unheard.tryAdd(new Attempt(more.withTenant("other"), 1, 0, 0, false)))
