@@ -1,0 +1,181 @@
+package dev.tollgate.benchmarks.scale;
+
+import static dev.tollgate.benchmarks.scale.StandInSettings.FOUNDED;
+import static dev.tollgate.benchmarks.scale.StandInSettings.MS;
+import static dev.tollgate.benchmarks.scale.StandInSettings.NEVER;
+import static dev.tollgate.benchmarks.scale.StandInSettings.S;
+import static dev.tollgate.benchmarks.scale.StandInSettings.STARTED;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.admission.Tracer;
+import dev.tollgate.admission.Tracer.Phase;
+import dev.tollgate.analysis.workload.Workload;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.TraceLine;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** One cell's clients. They submit, try again, renew and complete, as the Java client does. */
+final class StandInClients {
+    /** It begins the IDs of the queries that were running before the traffic starts. */
+    static final String OLD = "b";
+
+    private static final long RENEWAL_GAP = 10 * S;
+    private static final long RETRY_GAP = 200 * MS;
+
+    final Queue<TraceLine> old = new ArrayDeque<>();
+    final Queue<TraceLine> fresh = new ArrayDeque<>();
+
+    private final StandInCell cell;
+    private final StandInSettings settings;
+    private final StandInEstate world;
+    private final Agenda agenda;
+    private final Tally tally;
+    private final SplittableRandom dice;
+    private final Map<String, Tally.Life> undecided = new HashMap<>();
+    private double merged = 1;
+
+    StandInClients(StandInCell cell, StandInSettings settings, StandInEstate world) {
+        this.cell = cell;
+        this.settings = settings;
+        this.world = world;
+        agenda = cell.agenda;
+        tally = cell.tally;
+        dice = new SplittableRandom(settings.seed + cell.index);
+    }
+
+    /** How many running queries each of the old leases stands for. */
+    double merged() {
+        return merged;
+    }
+
+    int undecided() {
+        return undecided.size();
+    }
+
+    void took(String id, Tracer.Step step) {
+        Tally.Life life = undecided.get(id);
+        if (life != null) {
+            life.took(step, agenda.now);
+        }
+    }
+
+    /** Each old line stands for so many queries. */
+    void start(int copies) {
+        boolean watched = cell.index == settings.busiest() || cell.index == settings.quietest();
+        int leases = (int) Math.max(1, Math.round(copies / (watched ? 1 : settings.merge)));
+        merged = (double) copies / leases;
+        long each = 5 * S / old.size();
+        long at = FOUNDED;
+        for (TraceLine line; (line = old.poll()) != null; ) {
+            TraceLine due = line;
+            at += each;
+            agenda.at(at, () -> submitOld(due, leases));
+        }
+        sendNext();
+    }
+
+    private void submitOld(TraceLine line, int leases) {
+        Query query = Workload.resized(line.query(), merged);
+        for (int copy = 0; copy < leases; copy++) {
+            double leftS = line.runsS() - dice.nextDouble(settings.age);
+            if (leftS > 0) {
+                submit(query.withId(OLD + copy + query.id()).withTenant(world.tenant(cell.index, dice)), leftS, null);
+            }
+        }
+    }
+
+    private void sendNext() {
+        TraceLine line = fresh.poll();
+        if (line != null) {
+            agenda.at(STARTED + (long) (line.atS() * S), () -> {
+                Tally.Life life = new Tally.Life(agenda.now);
+                undecided.put(line.query().id(), life);
+                tally.count("offered", 1);
+                submit(line.query().withTenant(world.tenant(cell.index, dice)), line.runsS(), life);
+                sendNext();
+            });
+        }
+    }
+
+    private void submit(Query query, double runsS, Tally.@Nullable Life life) {
+        cell.ask(new Request.Submit(query, 10_000), Phase.REQUESTS, answer -> {
+            if (answer instanceof Answer.Recorded recorded) {
+                decided(query, runsS, life, recorded.record().decision());
+                return;
+            }
+            tally.count("answers " + answer.getClass().getSimpleName(), 1);
+            if (life != null) {
+                life.retried = true;
+            }
+            agenda.at(
+                    agenda.now + (answer instanceof Answer.Overloaded ? S : RETRY_GAP),
+                    () -> submit(query, runsS, life));
+        });
+    }
+
+    private void decided(Query query, double runsS, Tally.@Nullable Life life, Decision decision) {
+        if (life != null) {
+            undecided.remove(query.id());
+            life.wait = agenda.now - life.sentAt + MS;
+            tally.lives.add(life);
+            tally.value += query.value();
+            tally.work += query.cores() * runsS;
+            if (decision instanceof Decision.Rejection rejection) {
+                life.refused = true;
+                tally.refusedValue += query.value();
+                tally.count("refused " + rejection.reason(), 1);
+            } else {
+                tally.usd += ((Decision.Admission) decision).placement().usd();
+                tally.admittedWork += query.cores() * runsS;
+            }
+        }
+        if (decision instanceof Decision.Admission) {
+            long since = Math.max(agenda.now, STARTED);
+            long renewIn = life == null ? dice.nextLong(renewalGap(query.id())) : RENEWAL_GAP;
+            hold(query.id(), since + renewIn, since + (long) (runsS * S));
+        } else {
+            cell.history.forget(query.id());
+        }
+    }
+
+    /** A merged lease is renewed as often as all its parts would be. */
+    private long renewalGap(String id) {
+        return id.startsWith(OLD) ? (long) (RENEWAL_GAP / merged) : RENEWAL_GAP;
+    }
+
+    private void hold(String id, long renewAt, long endsAt) {
+        if ((endsAt <= renewAt || !settings.renews) && endsAt < settings.until) {
+            agenda.at(endsAt, () -> complete(id));
+        } else if (renewAt < settings.until && settings.renews) {
+            agenda.at(renewAt, () -> renew(id, renewAt, endsAt));
+        }
+    }
+
+    private void complete(String id) {
+        cell.ask(new Request.Complete(id, null), Phase.COMPLETIONS, answer -> {
+            if (answer instanceof Answer.Recorded) {
+                cell.history.forget(id);
+            } else {
+                hold(id, NEVER, agenda.now + RETRY_GAP);
+            }
+        });
+    }
+
+    private void renew(String id, long dueAt, long endsAt) {
+        cell.ask(new Request.Renew(id), Phase.RENEWALS, answer -> {
+            if (answer instanceof Answer.Conflict) {
+                tally.count("leases lost", 1);
+                return;
+            }
+            tally.renewalWaits.add(agenda.now - dueAt);
+            hold(id, agenda.now + (answer instanceof Answer.Recorded ? renewalGap(id) : RETRY_GAP), endsAt);
+        });
+    }
+}

@@ -1,0 +1,110 @@
+package dev.tollgate.benchmarks.scale;
+
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The stand-in's {@code NAME=VALUE} arguments, and the timetable of a run in microseconds. */
+final class StandInSettings {
+    static final long MS = 1000;
+    static final long S = 1_000_000;
+    static final long NEVER = Long.MAX_VALUE / 2;
+
+    /** The leaders have met, and the estate starts to fill with the queries that would be running. */
+    static final long FOUNDED = 2 * S;
+
+    /** The estate is full, and the traffic starts. */
+    static final long STARTED = FOUNDED + 6 * S;
+
+    private final Map<String, String> unread = new HashMap<>();
+
+    final double rate;
+    final int sites;
+    final int cells;
+    final int tenants;
+    final boolean limits;
+    final String shape;
+    /** The work offered, as a share of the estate's cores. */
+    final double load;
+    /** For how many seconds the traffic has run already. */
+    final double age;
+    /** A turn takes this many times its CPU. 2 is a machine half as fast, and 0 takes the CPU out of the waits. */
+    final double slow;
+    /** The least time from one turn to the next. */
+    final long gap;
+
+    final long commit;
+    final long seed;
+    /** The timed part. */
+    final long from;
+
+    final long until;
+    /** When the busiest leader is lost. Its successor opens after the election. */
+    final long lossAt;
+
+    final long election;
+    final boolean siteLost;
+    final boolean renews;
+    /** Outside the busiest and the quietest cell, so many of the old queries share one lease. */
+    final double merge;
+
+    final int threads;
+    /** Where async-profiler writes the timed part's collapsed stacks. */
+    final @Nullable String profile;
+
+    StandInSettings(String... arguments) {
+        for (String argument : arguments) {
+            String[] pair = argument.split("=", 2);
+            if (pair.length < 2) {
+                throw new IllegalArgumentException(argument + " is not NAME=VALUE.");
+            }
+            unread.put(pair[0], pair[1]);
+        }
+        rate = number("rate", 100_000);
+        sites = (int) number("sites", 300);
+        cells = (int) number("cells", 24);
+        tenants = (int) number("tenants", 10_000);
+        limits = number("limits", 1) > 0;
+        shape = unread.containsKey("shape") ? unread.remove("shape") : "day";
+        load = number("load", 0.9);
+        age = number("age", 35);
+        slow = number("slow", 1);
+        gap = (long) (number("gap_ms", slow == 0 ? 5 : 0.04) * MS);
+        commit = (long) (number("commit_ms", 5) * MS);
+        seed = (long) number("seed", 9103);
+        from = STARTED + (long) (number("settle", 2) * S);
+        until = from + (long) (number("seconds", 3) * S);
+        lossAt = unread.containsKey("loss") ? from + (long) (number("loss", 0) * S) : NEVER;
+        election = (long) (number("election", 1.5) * S);
+        siteLost = number("site_lost", 1) > 0;
+        renews = number("renew", 1) > 0;
+        merge = number("merge", Math.max(1, rate / cells / 417));
+        threads = (int) number("threads", Runtime.getRuntime().availableProcessors());
+        profile = unread.remove("profile");
+        if (!unread.isEmpty()) {
+            throw new IllegalArgumentException("There is no setting " + unread.keySet() + ".");
+        }
+    }
+
+    private double number(String name, double usual) {
+        String given = unread.remove(name);
+        return given == null ? usual : Double.parseDouble(given);
+    }
+
+    double seconds() {
+        return (until - from) / 1e6;
+    }
+
+    /** Where the workload's day has its noon. */
+    int busiest() {
+        return cells / 4;
+    }
+
+    int quietest() {
+        return cells * 3 / 4;
+    }
+
+    static long dateMs(long now) {
+        return 1_800_003_600_000L + now / MS;
+    }
+}
