@@ -90,6 +90,7 @@ public final class Replica implements AutoCloseable {
     private final LeaderThread leaderThread;
     private final Inquiries inquiries;
     private final HeapShare heapShare;
+    private final DecisionTimes decisionTimes = new DecisionTimes();
     private final RecordReader records = new RecordReader("read-records", 1);
     private final RecordReader archivedRecords = new RecordReader("read-archive", ARCHIVE_READS_AT_ONCE);
     private final @Nullable ObjectStore archive;
@@ -294,6 +295,10 @@ public final class Replica implements AutoCloseable {
         return history.admission(id);
     }
 
+    public DecisionTimes decisionTimes() {
+        return decisionTimes;
+    }
+
     public HeapShare heapShare() {
         return heapShare;
     }
@@ -463,6 +468,11 @@ public final class Replica implements AutoCloseable {
             return archive == null && view != null && view.progress().archived() != null
                     ? List.of(history.health().notConfigured())
                     : history.health().problems();
+        }
+
+        @Override
+        public void decidedAfter(long planning, long securing, long waiting, long committing) {
+            decisionTimes.add(planning, securing, waiting, committing);
         }
 
         @Override

@@ -13,6 +13,7 @@ import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
+import dev.tollgate.replica.DecisionTimes;
 import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.Replica;
 import dev.tollgate.replica.archive.ArchiveHealth;
@@ -182,6 +183,11 @@ public final class DurableReplica implements LocalReplica {
     @Override
     public long generation() {
         return replica.generation();
+    }
+
+    @Override
+    public DecisionTimes decisionTimes() {
+        return replica.decisionTimes();
     }
 
     @Override

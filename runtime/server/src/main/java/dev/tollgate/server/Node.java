@@ -290,6 +290,7 @@ public final class Node implements AutoCloseable {
                     "Events of earlier generations whose IDs are still being copied",
                     replica::unindexedRestoredEvents);
             HistoryGauges.addTo(metrics, replica::historySize);
+            DecisionTimeFigures.addTo(metrics, replica.decisionTimes());
             Optional.ofNullable(replica.archiveHealth()).ifPresent(archive -> HistoryGauges.addTo(metrics, archive));
         }
         HeapShare leases = replica == null ? null : replica.heapShare();

@@ -22,6 +22,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -68,16 +69,25 @@ public final class Metrics {
     /** A counter that is kept elsewhere, with one series for each of the label's values. */
     public <E extends Enum<E>> void counter(
             String name, String help, String label, E[] values, ToLongFunction<E> count) {
+        counters(
+                name,
+                help,
+                series -> {
+                    for (E value : values) {
+                        series.call(
+                                (double) count.applyAsLong(value), value.name().toLowerCase(Locale.ROOT));
+                    }
+                },
+                label);
+    }
+
+    /** Counters that are kept elsewhere, and listed at each scrape. */
+    public void counters(String name, String help, Consumer<CounterWithCallback.Callback> list, String... labels) {
         CounterWithCallback.builder()
                 .name(PREFIX + name)
                 .help(help)
-                .labelNames(label)
-                .callback(callback -> {
-                    for (E value : values) {
-                        callback.call(
-                                (double) count.applyAsLong(value), value.name().toLowerCase(Locale.ROOT));
-                    }
-                })
+                .labelNames(labels)
+                .callback(list)
                 .register(registry);
     }
 

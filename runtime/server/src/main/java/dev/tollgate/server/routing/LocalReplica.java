@@ -7,6 +7,7 @@ import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Recipient;
+import dev.tollgate.replica.DecisionTimes;
 import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.archive.ArchiveHealth;
 import dev.tollgate.replica.raft.Duty;
@@ -76,6 +77,10 @@ public interface LocalReplica extends HistoryReader, AutoCloseable {
 
     default HistorySize historySize() {
         return HistorySize.NONE;
+    }
+
+    default DecisionTimes decisionTimes() {
+        return new DecisionTimes();
     }
 
     /** Null if it keeps no leases. */
