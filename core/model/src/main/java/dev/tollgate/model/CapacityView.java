@@ -38,6 +38,7 @@ public record CapacityView(
      * @param ageS how old the figures are, if they are {@link Figures#OLD}
      * @param stranded the part of {@code reserved} that is on loan to cells that do not answer. It may well be idle.
      * @param held what is kept free for waiting queries
+     * @param onSpare what admitted queries would use of it above their floors, at full speed
      */
     public record ResourceView(
             String name,
@@ -51,7 +52,8 @@ public record CapacityView(
             Figures figures,
             @Nullable Double ageS,
             long stranded,
-            long held) {
+            long held,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long onSpare) {
         public ResourceView {
             figures = requireNonNullElse(figures, reachable ? Figures.FRESH : Figures.UNKNOWN);
         }
@@ -65,7 +67,7 @@ public record CapacityView(
                 double price,
                 String owner,
                 boolean reachable) {
-            this(name, capacity, healthy, reserved, lentIdle, price, owner, reachable, Figures.FRESH, null, 0, 0);
+            this(name, capacity, healthy, reserved, lentIdle, price, owner, reachable, Figures.FRESH, null, 0, 0, 0);
         }
     }
 

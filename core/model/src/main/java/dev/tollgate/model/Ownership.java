@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param loweredIn by resource index, the last version that lowered its capacity, from {@link FeatureLevel#TWO} on
  * @param raises the {@link GuaranteeRaise}s, from that level on, for cells that are new or have missed a version
  * @param restores oldest first. The list only grows.
+ * @param closedKbps by name, the last capacity of each link that now has none, from {@link Capability#DEADLINES} on
  */
 public record Ownership(
         int foundingCells,
@@ -27,7 +28,8 @@ public record Ownership(
         List<Move> moves,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> loweredIn,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Raise> raises,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Restore> restores) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Restore> restores,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> closedKbps) {
     /**
      * A resource never changes its owner. To move, it is listed again under a new index, and the old one is closed and
      * drains. The heir withholds whatever may still be in use under the old index.
@@ -66,6 +68,7 @@ public record Ownership(
     public record Restore(ArchivedCell history, int heir, long leasesEndInS, List<Integer> fenced) {}
 
     public Ownership {
+        closedKbps = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(closedKbps, Map.of())));
         restores = List.copyOf(requireNonNullElse(restores, List.of()));
         quotaOwners = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(quotaOwners, Map.of())));
         homes = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(homes, Map.of())));
@@ -75,7 +78,7 @@ public record Ownership(
     }
 
     static Ownership founding(int cells) {
-        return new Ownership(cells, Map.of(), Map.of(), List.of(), Map.of(), List.of(), List.of());
+        return new Ownership(cells, Map.of(), Map.of(), List.of(), Map.of(), List.of(), List.of(), Map.of());
     }
 
     int quotaOwner(String name, int index) {

@@ -87,7 +87,7 @@ final class Topologies {
                             name,
                             new LinkRates.Rate(
                                     view.version(),
-                                    bytesPerS(resource.capacity(), scale),
+                                    bytesPerS(estate.capacityForSpare(estate.resourceIndex(name)), scale),
                                     amender,
                                     resource.rttMs() / 1000));
                 }

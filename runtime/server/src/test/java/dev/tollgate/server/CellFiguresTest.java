@@ -47,7 +47,8 @@ class CellFiguresTest {
                 null,
                 0,
                 0,
-                List.of());
+                List.of(),
+                null);
 
         List<MetricSnapshot> metrics = new CellFigures(estate, report).all();
 

@@ -185,7 +185,8 @@ class TopologyTest {
                 0L,
                 0,
                 0,
-                List.of());
+                List.of(),
+                null);
         ap.answers = request -> request instanceof Request.Report ? new Answer.Reported(hearsUs) : synced(FIRST);
         start(FIRST, eu, ap);
         await(() -> {

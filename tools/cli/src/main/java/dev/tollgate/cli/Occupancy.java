@@ -36,13 +36,14 @@ final class Occupancy {
         return known(resource) ? bound + Wording.amount(resource.name(), reserved(resource)) : "?";
     }
 
-    /** Whether no cell holds more than the capacity, or can come to: the owner has taken it up, and its loans are back. */
+    /** Whether no cell holds more than the capacity, or can come to: the owner has taken it up, and its loans are back. What is closed must have no work on spare either. */
     boolean settled(Resource resource) {
         ResourceView seen = byName.get(resource.name());
         return seen != null
                 && known(resource)
                 && seen.healthy() <= resource.capacity()
-                && seen.reserved() + seen.lentIdle() <= resource.capacity();
+                && seen.reserved() + seen.lentIdle() <= resource.capacity()
+                && (resource.capacity() > 0 || seen.onSpare() == 0);
     }
 
     /** Nobody reports a fenced cell's resources, so they count only if they are closed, or have just been lowered. */
@@ -76,6 +77,10 @@ final class Occupancy {
                     : "its cell does not report it";
         }
         long excess = seen.reserved() + seen.lentIdle() - resource.capacity();
+        if (resource.capacity() == 0 && seen.onSpare() > 0) {
+            return Wording.amount(resource.name(), excess + seen.onSpare()) + " to go, "
+                    + Wording.amount(resource.name(), seen.onSpare()) + " of that on spare";
+        }
         return excess > 0 ? Wording.amount(resource.name(), excess) + " to go" : "its cell has yet to hear of it";
     }
 }

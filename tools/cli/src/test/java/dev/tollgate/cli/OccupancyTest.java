@@ -35,6 +35,19 @@ class OccupancyTest {
         assertThat(ofFencedCell.unsettled(estate(OPEN), estate(OPEN))).isEmpty();
     }
 
+    @Test
+    void aDrainingSiteIsNotEmptyWhileWorkRunsThereOnSpare() {
+        Estate draining = estate(new Site("a", "r", 2, 8, Site.State.DRAINING));
+        Occupancy occupancy = new Occupancy(new CapacityView(
+                List.of(new CapacityView.ResourceView(
+                        "a", 0, 0, 0, 0, 0, "all", true, CapacityView.Figures.FRESH, null, 0, 0, 7000)),
+                List.of(new CapacityView.CellView("all", 0, true, null, false, 0, 0, 0, 0, List.of(), List.of())),
+                List.of()));
+
+        assertThat(occupancy.unsettled(estate(OPEN), draining))
+                .containsExactly("a: 7 cores to go, 7 cores of that on spare");
+    }
+
     private static Estate estate(Site site) {
         return new Estate(ClusterConfig.found(new Topology(List.of(site), List.of())));
     }

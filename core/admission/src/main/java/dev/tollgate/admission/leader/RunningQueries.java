@@ -7,6 +7,7 @@ import dev.tollgate.ledger.Decisions;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Resource;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -22,22 +23,43 @@ final class RunningQueries {
     private final LeaderContext context;
     private final Decisions decisions;
     private final Queue<String> unread = new ArrayDeque<>();
+    /** These reserve no site or link, so only this reading keeps a drained site from being called empty. */
+    private final Queue<String> unreadOnSpare = new ArrayDeque<>();
 
     RunningQueries(LeaderContext context, Decisions decisions, List<HeldLease> inherited) {
         this.context = context;
         this.decisions = decisions;
-        inherited.forEach(lease -> unread.add(lease.id()));
+        inherited.forEach(lease -> (isOnSpareAlone(lease) ? unreadOnSpare : unread).add(lease.id()));
+        context.states().spareDemand().setIncomplete(!unreadOnSpare.isEmpty());
     }
 
     void register(Parts parts) {
         parts.at(Parts.Moment.SWEEP, this::readSome);
     }
 
-    /** A cell whose queries have no deadlines never reads any. */
+    private boolean isOnSpareAlone(HeldLease lease) {
+        for (int index : lease.claims().resources()) {
+            Resource.Kind kind = context.states().get(index).resource().kind();
+            if (kind == Resource.Kind.COMPUTE || kind == Resource.Kind.LINK) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A cell whose queries have no deadlines reads no others. */
     private void readSome() {
-        int left = context.pricing().hasSeenDeadlines() ? INPUTS_PER_SWEEP : 0;
-        while (left > 0 && !unread.isEmpty()) {
-            String id = unread.remove();
+        read(unreadOnSpare);
+        context.states().spareDemand().setIncomplete(!unreadOnSpare.isEmpty());
+        if (context.pricing().hasSeenDeadlines()) {
+            read(unread);
+        }
+    }
+
+    private void read(Queue<String> ids) {
+        int left = INPUTS_PER_SWEEP;
+        while (left > 0 && !ids.isEmpty()) {
+            String id = ids.remove();
             Decided decided = context.leases().find(id) == null ? null : decisions.find(id);
             Query query = decided == null ? null : decided.query();
             if (decided != null && query != null && decided.decision() instanceof Decision.Admission admission) {

@@ -86,7 +86,7 @@ final class Attention {
         Estate estate = states.estate();
         inUse.clear();
         for (ResourceState held : states.sitesAndLinks()) {
-            if (held.reserved() > 0) {
+            if (held.reserved() > 0 || states.spareDemand().isWanted(held.index, held.owned)) {
                 inUse.set(estate.successor(held.index));
                 inUse.set(estate.compute(held.resource().from()));
                 inUse.set(estate.compute(held.resource().to()));

@@ -292,7 +292,11 @@ public final class AdminHandler {
                 (long) inLine.getAsInt(),
                 context.calendar().errorMs(),
                 context.calendar().doubtMs(),
-                context.outbox().archiveProblems());
+                context.outbox().archiveProblems(),
+                states.spareDemand()
+                        .report(peers.all().stream()
+                                .filter(peer -> !peers.isFenced(peer.cell))
+                                .toList()));
     }
 
     private CellReport.Contact contact(Peer peer) {

@@ -6,6 +6,7 @@ import dev.tollgate.admission.state.GuardedPricing;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Room;
 import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Placement;
 import dev.tollgate.placement.Planner;
@@ -65,8 +66,20 @@ final class AttemptPlanner {
         return around.verdict() instanceof Verdict.Place ? around : plan;
     }
 
+    /** A replacement that no longer fits where its query runs, as at a draining site, may still shrink there. */
     private Plan onSpare(Attempt attempt, Room room) {
-        return planBy(attempt, room, freed -> (query, value, usable) -> spare.plan(query, attempt, freed, usable));
+        Plan anywhere =
+                planBy(attempt, room, freed -> (query, value, usable) -> spare.plan(query, attempt, freed, usable));
+        Claims before = anywhere.verdict() instanceof Verdict.Refuse ? takeovers.needsOfReplaced(attempt.query) : null;
+        if (before == null
+                || before.map((resource, need) -> need - room.capacity(resource))
+                                .size()
+                        == 0) {
+            return anywhere;
+        }
+        Plan smaller =
+                planBy(attempt, room, freed -> (query, value, usable) -> spare.shrink(query, attempt, before, freed));
+        return smaller.verdict() instanceof Verdict.Place ? smaller : anywhere;
     }
 
     /** While it can have neither, the query waits for what stood in the way of its floor, as long as one may come. */

@@ -7,6 +7,7 @@ import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Problem;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +47,16 @@ public record CellReport(
         @Nullable Long inLine,
         long dateErrorMs,
         long dateDoubtMs,
-        List<Problem> archiveProblems) {
+        List<Problem> archiveProblems,
+        @Nullable OnSpare onSpare) {
+
+    /**
+     * By resource, what admitted queries would use above their floors.
+     *
+     * @param ofOthers as the cells that are not fenced last said, however long ago
+     * @param incomplete the leader is new, and has not counted all of its own
+     */
+    public record OnSpare(Map<Integer, Long> own, Map<Integer, Long> ofOthers, boolean incomplete) {}
 
     /**
      * This leader's contact with another cell.
@@ -112,6 +122,7 @@ public record CellReport(
                 inLine,
                 dateErrorMs,
                 dateDoubtMs,
-                archiveProblems);
+                archiveProblems,
+                onSpare);
     }
 }

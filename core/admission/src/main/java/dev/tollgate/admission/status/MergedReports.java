@@ -157,7 +157,8 @@ final class MergedReports {
                 Figures.FRESH,
                 null,
                 stranded[index],
-                held);
+                held,
+                onSpare(index));
     }
 
     private ResourceView withoutOwner(int index, long reservedHere, long idleHere, long held) {
@@ -178,7 +179,24 @@ final class MergedReports {
                 last == null ? Figures.UNKNOWN : Figures.OLD,
                 witness == null || last == null ? null : witness.quietMs / 1000.0,
                 0,
-                held);
+                held,
+                onSpare(index));
+    }
+
+    /** For a cell that does not answer, another's last news of it stands in. What is closed is not empty until all have counted. */
+    private long onSpare(int index) {
+        long answered = 0;
+        long heard = 0;
+        for (CellReport report : reports) {
+            CellReport.OnSpare figures = report.onSpare();
+            if (figures != null) {
+                long own = figures.own().getOrDefault(index, 0L);
+                boolean unsure = figures.incomplete() && estate.resource(index).capacity() == 0;
+                answered += unsure ? Math.max(1, own) : own;
+                heard = Math.max(heard, own + figures.ofOthers().getOrDefault(index, 0L));
+            }
+        }
+        return Math.max(answered, heard);
     }
 
     private CellView cell(int cell) {

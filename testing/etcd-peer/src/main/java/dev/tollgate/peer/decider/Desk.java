@@ -139,7 +139,8 @@ final class Desk implements AutoCloseable {
                 null,
                 0,
                 0,
-                List.of());
+                List.of(),
+                null);
     }
 
     private long[] byResource(IntToLongFunction figure) {
