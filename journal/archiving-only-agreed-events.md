@@ -35,9 +35,31 @@ A digest covers events as the ledger made them, and not as they reached the disk
 
 The first test planted its difference between the ledger and the disk, and expected the digests to show it. They cannot. That case is now the test of the second rule.
 
-## Left open
+## What reached the disks
 
-A leader whose events are changed on their way to its disk uploads them first. The followers then refuse to delete theirs, and say so, but an operator must remove the object ([NEW3240](bugs/bug-NEW3240-leader-archives-a-changed-event.md)).
+A leader whose events were changed on their way to its disk uploaded them first ([NEW3240](bugs/bug-NEW3240-leader-archives-a-changed-event.md)). Now each upload begins with a vote, on the archiver's threads.
+
+1. The leader takes a checksum of the blocks in the very file that it will upload. Each other voter takes one of the same events on its own disk. Blocks follow from the log, so these are nearly always equal.
+2. If one differs, the leader fetches that voter's blocks, and compares the decoded events. So other cuts or another release's packing stop nothing.
+3. It uploads once most voters have the same events, and tells any voter that differs. If most voters have one and the same other event, the leader is wrong, and steps down.
+   Either way the wrong replica is overruled, and copies a leader's checkpoint, as after a difference of digests. It says that its digest is not in doubt, or the next leader would wait to hear from every replica.
+
+| way to compare | CPU for each event of 207 bytes, in three runs |
+| --- | --- |
+| Checksums of blocks, at each replica | 227, 145 and 155 ns |
+| Decoding both copies, at the leader. A hash of decoded events would take about half of that at every replica. | 3,907, 3,234 and 2,975 ns |
+
+`HistoryBenchmark FOLDER 1` gives these, as the thread's CPU time. An event is uploaded among the newest, in a merge or two, and in its segment. At 10,000 events a second, four checks of each take under 1% of a core. Each upload also waits for one round trip.
+
+| option that lost, by argument | why |
+| --- | --- |
+| Check the upload against the agreed digest. | That covers no placement, and an older segment has no anchor in its chain. |
+| Followers forget IDs only after comparing the object. | A restore stays wrong. |
+| A running hash of stored bytes, in the polls | It needs a place in the checkpoint, and sound replicas that cut events differently would differ for good. |
+| Mend the wrong replica as the scrub does. | That adds its own later events again, and waits for another's next checkpoint. |
+
+**What a vote cannot tell.** Two replicas that differ wait for the third. If that one has meanwhile copied the wrong one's checkpoint, it repeats the fault, and the two outvote the sound one, whose files stay in `parted/`.
+A wrong leader also answers from its own disk until its next upload, about 2 s later. A cell with no archive takes no vote.
 
 ## Tests
 

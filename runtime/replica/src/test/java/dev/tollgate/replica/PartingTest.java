@@ -14,6 +14,7 @@ import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.raft.Duty;
@@ -21,8 +22,8 @@ import dev.tollgate.replica.store.CellArchive;
 import dev.tollgate.replica.store.CheckpointForgery;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -189,7 +190,6 @@ class PartingTest {
     }
 
     @Test
-    @KnownBug("NEW3240")
     void aLeadersChangedEventsStayOutOfTheArchive() throws Exception {
         try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)
                 .archivingIn(root.resolve("store"))
@@ -220,6 +220,101 @@ class PartingTest {
                         .extracting(event -> ((Event.Release) event).cause())
                         .containsExactly(Lease.State.COMPLETED);
             }
+        }
+    }
+
+    @Test
+    void aLeaderWithChangedEventsGivesWayAndIsRefilledWhileAnotherReplicaIsDown() throws Exception {
+        try (TestCell cell = new TestCell(root, 5, TestCell.SMALL, 0)
+                .archivingIn(root.resolve("store"))
+                .startAll()) {
+            cell.awaitAgreement();
+            int leader = cell.leader();
+            cell.stop((leader + 1) % 5);
+            cell.mayPart.add(leader);
+
+            endOneQueryWronglyAt(cell, leader);
+
+            awaitRefill(cell, leader);
+            awaitArchivedEnding();
+            cell.awaitAgreement();
+        }
+    }
+
+    @Test
+    void aFollowerWithChangedEventsIsRefilledAndTheArchiveGoesOn() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)
+                .archivingIn(root.resolve("store"))
+                .startAll()) {
+            cell.awaitAgreement();
+            int follower = (cell.leader() + 1) % 3;
+            cell.mayPart.add(follower);
+
+            endOneQueryWronglyAt(cell, follower);
+
+            awaitArchivedEnding();
+            awaitRefill(cell, follower);
+            cell.awaitAgreement();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void ofTwoReplicasWithOtherEventsNeitherIsArchivedUntilTheThirdIsBack(int afterLeader) throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0)
+                .archivingIn(root.resolve("store"))
+                .startAll()) {
+            cell.awaitAgreement();
+            int leader = cell.leader();
+            int wrong = (leader + afterLeader) % 3;
+            cell.stop((leader + 2) % 3);
+            cell.settle("before", 1);
+            TestCell.awaitTrue(() -> archivedEndings("before0").size() == 1);
+
+            endOneQueryWronglyAt(cell, wrong);
+
+            TestCell.awaitTrue(() -> problemsOf(cell.get(leader)).contains("it has another event"));
+            assertThat(archivedEndings("wrong0")).isEmpty();
+            assertThat(cell.folder(wrong).resolve("parted")).doesNotExist();
+            cell.mayPart.add(wrong);
+            cell.start((leader + 2) % 3);
+            awaitArchivedEnding();
+            awaitRefill(cell, wrong);
+            cell.awaitAgreement();
+        }
+    }
+
+    private static String problemsOf(Replica replica) {
+        return replica.archiveHealth().problems().toString();
+    }
+
+    private static void endOneQueryWronglyAt(TestCell cell, int replica) throws Exception {
+        cell.awaitAgreement();
+        recordEveryEndingAsCancelled(cell.get(replica));
+        cell.settle("wrong", 1);
+    }
+
+    private void awaitArchivedEnding() {
+        TestCell.awaitTrue(() -> !archivedEndings("wrong0").isEmpty());
+        assertThat(archivedEndings("wrong0")).containsExactly(Lease.State.COMPLETED);
+    }
+
+    /** What a restore would read. */
+    private List<Lease.State> archivedEndings(String id) {
+        try (ObjectStore store = ObjectStore.open("file://" + root.resolve("store"), null)) {
+            List<Event> events = new ArrayList<>();
+            for (ObjectInfo any : store.listAll("").stream().limit(1).toList()) {
+                for (CellArchive archive : CellArchive.find(store, any.key().split("/", 2)[0], "eu")) {
+                    while (events.addAll(archive.events(events.size(), 100))) {}
+                }
+            }
+            return events.stream()
+                    .filter(event -> event instanceof Event.Release release
+                            && release.id().equals(id))
+                    .map(event -> ((Event.Release) event).cause())
+                    .toList();
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
         }
     }
 

@@ -273,7 +273,8 @@ public final class Archiver implements AutoCloseable {
 
     private boolean begin(long term, LogStanding log, LedgerView applied) throws IOException {
         CellArchive archive = history.archive(log, Epochs.overridesBefore(term));
-        ArchiveWriter writer = new ArchiveWriter(store, archive, consensus.history(), () -> standingIn(term), scratch);
+        ArchiveWriter writer = new ArchiveWriter(
+                store, archive, consensus.history(), () -> standingIn(term), consensus.majority(), scratch);
         writer.furthestCommit().ifPresent(this::witness);
         if (consensus.leadingTerm() != term) {
             return false;

@@ -11,6 +11,7 @@ import dev.tollgate.replica.activity.Activity;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
 import dev.tollgate.replica.store.LogStanding;
+import dev.tollgate.replica.store.Majority;
 import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Seal;
@@ -302,6 +303,10 @@ public final class Consensus implements AutoCloseable {
 
     public DiskHistory history() {
         return engine.machine.history();
+    }
+
+    public Majority majority() {
+        return engine.eventsCheck;
     }
 
     public synchronized void readdress(Members moved) {

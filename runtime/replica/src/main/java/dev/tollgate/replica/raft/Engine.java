@@ -61,6 +61,7 @@ final class Engine implements Closeable {
     final Participant participant;
     final LedgerMachine machine;
     final CheckpointKeeper keeper;
+    final EventsCheck eventsCheck;
 
     private final Consensus.Listener listener;
     private final Seal seal;
@@ -97,12 +98,15 @@ final class Engine implements Closeable {
         keeper = new CheckpointKeeper(refill, scrub, machine, log, participant.ledgerCheck, listener::failed);
         logKeeper = new LogKeeper(scrub, machine, log);
         standIn = new StandIn(participant, keeper, dial);
+        EventsService events = new EventsService(members.self(), machine);
+        eventsCheck = new EventsCheck(members.self(), log, machine, events, dial);
         RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper, tls), properties, parameters);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
                 (services, types) -> services.channelFactory(() -> RaftListener.newChannel(tls != null))
                         .addService(CallerCheck.around(new CheckpointService(data, checkpoints), tls))
                         .addService(CallerCheck.around(new LogService(log, participant.incarnation), tls))
+                        .addService(CallerCheck.around(events, tls))
                         .addTransportFilter(participant.connectionWatch()));
         RaftGroupId group = RaftGroupId.valueOf(data.identity().group());
         server = RaftServer.newBuilder()
@@ -190,6 +194,7 @@ final class Engine implements Closeable {
         closed = true;
         watcher.shutdownNow();
         participant.close();
+        eventsCheck.close();
         keeper.close();
         try {
             machine.prepareToClose();

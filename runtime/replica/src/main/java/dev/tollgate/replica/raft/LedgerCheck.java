@@ -32,12 +32,14 @@ final class LedgerCheck {
      * @param serves it leads, and may answer
      * @param overruled if so, the followers whose ledgers must give way to its own
      * @param needsCheckpoint null unless it has been overruled. Then the index that the leader's checkpoint must reach.
+     * @param forEvents if so, it was for its stored events, which casts no doubt on a ledger with the same digest
      */
     record Report(
             Mark mark,
             boolean serves,
             List<String> overruled,
-            @Nullable Long needsCheckpoint) {}
+            @Nullable Long needsCheckpoint,
+            boolean forEvents) {}
 
     private final LocalLog log;
     private final LedgerMachine machine;
@@ -68,7 +70,8 @@ final class LedgerCheck {
         Verdict own = log.leads() ? verdictIn(log.term()) : Verdict.NONE;
         // In this order, so that an overruled ledger's mark never goes out without that word.
         Long needed = machine.overruledAt();
-        return new Report(machine.trail().latest(), own.serves(), own.overruled(), needed);
+        return new Report(
+                machine.trail().latest(), own.serves(), own.overruled(), needed, machine.overruledForEvents());
     }
 
     /** The other replica whose ledger is the cell's, if one is known. */
@@ -115,7 +118,8 @@ final class LedgerCheck {
         Set<String> voters = Set.copyOf(log.voters());
         members.others().forEach(other -> examine(other, term));
         Verdict before = verdict;
-        Verdict now = findings.judge(voters);
+        boolean outvoted = machine.overruledAt() != null;
+        Verdict now = outvoted ? new Verdict(term, false, List.of(), null, true) : findings.judge(voters);
         if (now.serves()) {
             trail.agreeUpTo(findings.agreedSeq(voters, trail.latest()));
             compareForArchive(members, trail);
@@ -127,9 +131,11 @@ final class LedgerCheck {
             listener.leadChanged();
         }
         (now.serves() ? now.overruled() : members.others()).forEach(poller::poll);
-        if (now.heir() != null && System.nanoTime() - nextTransferNanos >= 0) {
+        if ((outvoted || now.heir() != null) && System.nanoTime() - nextTransferNanos >= 0) {
             nextTransferNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(TRANSFER_MS);
-            LOG.error("This replica's ledger differs from that of {}, which takes the lead.", now.heir());
+            if (!outvoted) {
+                LOG.error("This replica's ledger differs from that of {}, which takes the lead.", now.heir());
+            }
             log.transferLeadership(now.heir(), TRANSFER_MS);
         }
     }
@@ -152,7 +158,8 @@ final class LedgerCheck {
             Long needed = report.needsCheckpoint;
             Mark own = counterpartOf(report.mark, term);
             if (own != null) {
-                findings.compared(other, own, report.mark, needed != null);
+                boolean soundTwin = report.forEvents && own.digest() == report.mark.digest();
+                findings.compared(other, own, report.mark, needed != null && !soundTwin);
             }
             if (needed != null
                     && needed > log.checkpointed().index()
@@ -177,7 +184,7 @@ final class LedgerCheck {
             } else {
                 trail.agreeUpTo(own.provenSeq());
             }
-            if (differsFromLeader && report.overruled.contains(self) && machine.overrule(trail)) {
+            if (differsFromLeader && report.overruled.contains(self) && machine.overrule(trail, false)) {
                 LOG.error(
                         "This replica's ledger has parted from its cell's: it has {}, and {} has {}. It does not lead until it has copied the leader's.",
                         own,

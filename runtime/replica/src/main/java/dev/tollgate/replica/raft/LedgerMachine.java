@@ -71,6 +71,7 @@ final class LedgerMachine extends BaseStateMachine {
     private volatile long holdLogUntilNanos = System.nanoTime();
     private volatile @Nullable Checkpoint offered;
     private volatile @Nullable Long overruledAt;
+    private volatile boolean overruledForEvents;
     private volatile Terms terms = Terms.NONE;
     private volatile @Nullable ArchiveMark archived;
     private volatile @Nullable String clusterId;
@@ -339,13 +340,16 @@ final class LedgerMachine extends BaseStateMachine {
     /**
      * Gives up the ledger with that trail. It takes one last checkpoint, since the one that replaces it must be the latest.
      * False if it has been given up already.
+     *
+     * @param forEvents only its stored events are known to be wrong, and its digest may be the cell's
      */
-    synchronized boolean overrule(DigestTrail parted) {
+    synchronized boolean overrule(DigestTrail parted, boolean forEvents) {
         if (overruledAt != null || paused || !parted.equals(state.trail)) {
             return false;
         }
         migration = null;
         checkpointNow();
+        overruledForEvents = forEvents;
         overruledAt = getLastAppliedTermIndex().getIndex();
         return true;
     }
@@ -354,6 +358,11 @@ final class LedgerMachine extends BaseStateMachine {
     @Nullable
     Long overruledAt() {
         return overruledAt;
+    }
+
+    /** Of the latest {@link #overrule}. */
+    boolean overruledForEvents() {
+        return overruledForEvents;
     }
 
     /**
@@ -423,7 +432,7 @@ final class LedgerMachine extends BaseStateMachine {
                         clusterId,
                         new StampedPosition(applied, terms.stampOf(applied.term())),
                         archived,
-                        state.trail.agreedSeq())
+                        overruledAt == null ? state.trail.agreedSeq() : 0)
                 : null;
     }
 

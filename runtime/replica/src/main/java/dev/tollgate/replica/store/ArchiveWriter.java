@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a leader's history to the archive, for one term. It writes only events that most replicas agree on, under keys that follow from
+ * Copies a leader's history to the archive, for one term. It writes only events that most replicas have stored, under keys that follow from
  * them, and deletes an object only when a larger one has its events. So a deposed leader's late calls harm nothing.
  * One thread uploads the sealed segments, and another the newest events.
  */
@@ -26,6 +26,7 @@ public final class ArchiveWriter {
     private final CellArchive archive;
     private final DiskHistory history;
     private final Supplier<LogStanding> log;
+    private final Majority majority;
     private final Path scratch;
     private final Uploads uploads;
     private final Optional<StampedPosition> furthestCommit;
@@ -40,12 +41,18 @@ public final class ArchiveWriter {
 
     /** Lists what is there, and writes nothing. {@code archive} is on the branch of the leader's term. */
     public ArchiveWriter(
-            ObjectStore store, CellArchive archive, DiskHistory history, Supplier<LogStanding> log, Path scratch)
+            ObjectStore store,
+            CellArchive archive,
+            DiskHistory history,
+            Supplier<LogStanding> log,
+            Majority majority,
+            Path scratch)
             throws IOException {
         this.store = store;
         this.archive = archive;
         this.history = history;
         this.log = log;
+        this.majority = majority;
         this.scratch = Files.createDirectories(scratch);
         uploads = new Uploads(store, archive, scratch);
         sealedSeq = log.get().archivedSeq();
@@ -87,6 +94,7 @@ public final class ArchiveWriter {
         if (next == null || next.listed().lastSeq() > log.get().agreedSeq()) {
             return false;
         }
+        uploads.requireSameEvents(next, majority);
         uploads.requireSameEvents(next, unlogged);
         uploads.putIndexOf(next);
         namedAt = namedAt == null ? log.get().applied() : namedAt;
@@ -144,10 +152,9 @@ public final class ArchiveWriter {
                     }
                 }
             }
-            newest.add(uploads.put(
-                    CellArchive.NEWEST,
-                    new LocalSegment(piece.seal(), piece.file()),
-                    log.get().applied()));
+            LocalSegment sealed = new LocalSegment(piece.seal(), piece.file());
+            uploads.requireSameEvents(sealed, majority);
+            newest.add(uploads.put(CellArchive.NEWEST, sealed, log.get().applied()));
         } finally {
             Files.delete(piece.file());
         }

@@ -1,6 +1,5 @@
 package dev.tollgate.replica.store;
 
-import dev.tollgate.model.Event;
 import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.objects.Payload;
@@ -9,7 +8,6 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 
 /** Puts files into a branch of the archive. Each call returns only once it has read the object back from the cell's own store. */
@@ -41,29 +39,23 @@ record Uploads(ObjectStore store, CellArchive archive, Path scratch) {
     /** Zero if there is none, as far as the object can be read. One that is damaged gives no answers. */
     private long firstDifference(LocalSegment segment, ArchivedSegment other, long firstSeq, long lastSeq)
             throws IOException {
-        SegmentReader own = readerOf(segment);
-        for (long next = firstSeq; next <= lastSeq; ) {
-            List<Event> ours = eventsFrom(own, next);
-            List<Event> theirs;
-            try {
-                theirs = eventsFrom(archive.readerOf(other), next);
-            } catch (DamagedFileException damage) {
-                return 0;
-            }
-            for (int at = 0; at < Math.min(ours.size(), theirs.size()); at++, next++) {
-                if (!ours.get(at).equals(theirs.get(at))) {
-                    return next;
-                }
-            }
+        StoredEvents own = StoredEvents.in(readerOf(segment));
+        try {
+            StoredEvents.Difference first =
+                    own.firstDifference(StoredEvents.in(archive.readerOf(other)), firstSeq, lastSeq);
+            return first == null ? 0 : first.seq();
+        } catch (DamagedFileException damage) {
+            requireIntact(segment.path(), segment.listed());
+            return 0;
         }
-        return 0;
     }
 
-    /** That one, and a few after it. */
-    private static List<Event> eventsFrom(SegmentReader reader, long seq) throws IOException {
-        List<Event> events = new ArrayList<>();
-        reader.blocksFrom(seq).forEach(block -> block.read(seq, events::add));
-        return events;
+    /** It reads the very file that is to be uploaded. */
+    void requireSameEvents(LocalSegment segment, Majority majority) throws IOException {
+        long firstSeq = segment.listed().firstSeq();
+        long lastSeq = segment.listed().lastSeq();
+        majority.requireSameEvents(
+                firstSeq, lastSeq, StoredEvents.in(readerOf(segment)).checksum(firstSeq, lastSeq));
     }
 
     private SegmentReader readerOf(LocalSegment segment) throws IOException {
@@ -92,12 +84,16 @@ record Uploads(ObjectStore store, CellArchive archive, Path scratch) {
         return ids.write(scratch, archive.owner(), reader.firstSeq(), reader.lastSeq());
     }
 
-    private ObjectInfo put(String key, Path file, HistoryFile listed) throws IOException {
-        // In this order: the store refuses bytes that differ from those that the payload was made from.
-        Payload payload = Payload.of(file);
+    private static void requireIntact(Path file, HistoryFile listed) throws IOException {
         if (!Checksum.of(file).equals(listed.checksum())) {
             throw new DamagedFileException(file, "its checksum has changed");
         }
+    }
+
+    private ObjectInfo put(String key, Path file, HistoryFile listed) throws IOException {
+        // In this order: the store refuses bytes that differ from those that the payload was made from.
+        Payload payload = Payload.of(file);
+        requireIntact(file, listed);
         archive.requireOwnStore();
         try {
             store.putIfAbsent(key, payload);

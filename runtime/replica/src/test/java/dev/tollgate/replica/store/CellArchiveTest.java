@@ -46,6 +46,7 @@ class CellArchiveTest {
     private ArchiveMark logged;
     private long lastSeq;
     private long agreedSeq = Long.MAX_VALUE;
+    private long confirmedSeq = Long.MAX_VALUE;
 
     @BeforeEach
     void open() throws IOException {
@@ -395,6 +396,23 @@ class CellArchiveTest {
     }
 
     @Test
+    void aLeaderUploadsNothingThatTheOthersDisksDoNotConfirm() throws IOException {
+        ArchiveWriter writer = leader(1, 0);
+        List<ObjectInfo> before = store.listAll("");
+        confirmedSeq = 0;
+
+        settle(1);
+        assertThatThrownBy(writer::uploadNewest).hasMessage("not confirmed");
+        settle(100);
+        assertThatThrownBy(writer::uploadSegment).hasMessage("not confirmed");
+        assertThat(store.listAll("")).isEqualTo(before);
+
+        confirmedSeq = Long.MAX_VALUE;
+        uploadAll(writer);
+        assertThat(all(archive(0))).isEqualTo(Histories.all(history));
+    }
+
+    @Test
     void aReplicaThatIsNotKnownToMatchItsLeaderNeitherUploadsNorDeletes() throws IOException {
         settle(200);
         archiveAndTrim(leader(1, 0));
@@ -529,10 +547,17 @@ class CellArchiveTest {
     }
 
     private ArchiveWriter leader(long term, long branch) throws IOException {
-        ArchiveWriter writer =
-                new ArchiveWriter(store, archive(branch), history, () -> standing(term), root.resolve("uploads"));
+        ArchiveWriter writer = new ArchiveWriter(
+                store, archive(branch), history, () -> standing(term), this::askOthers, root.resolve("uploads"));
         writer.begin();
         return writer;
+    }
+
+    private void askOthers(long firstSeq, long lastSeq, Checksum blocks) throws IOException {
+        assertThat(blocks).isEqualTo(StoredEvents.in(history).checksum(firstSeq, lastSeq));
+        if (lastSeq > confirmedSeq) {
+            throw new IOException("not confirmed");
+        }
     }
 
     private LogStanding standing(long term) {

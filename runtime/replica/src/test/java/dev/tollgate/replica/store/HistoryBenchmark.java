@@ -10,6 +10,8 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.replica.Samples;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -45,7 +47,24 @@ public final class HistoryBenchmark {
                     .sum();
             System.out.printf(
                     "reopened in %.2f s; %d bytes a decision%n", (System.nanoTime() - start) / 1e9, bytes / decisions);
+            for (int round = 0; round < 3; round++) {
+                timeComparisons(StoredEvents.in(history), decisions);
+            }
         }
+    }
+
+    /** What a replica spends on the events that are about to be archived. */
+    private static void timeComparisons(StoredEvents stored, long events) throws IOException {
+        ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+        long start = clock.getCurrentThreadCpuTime();
+        long bytes = stored.checksum(1, events).bytes();
+        long middle = clock.getCurrentThreadCpuTime();
+        if (stored.firstDifference(stored, 1, events) != null) {
+            throw new AssertionError("the history differs from itself");
+        }
+        System.out.printf(
+                "an event has %d bytes: %d ns of CPU by checksums, %d ns by decoding two copies%n",
+                bytes / events, (middle - start) / events, (clock.getCurrentThreadCpuTime() - middle) / events);
     }
 
     private static void fill(DiskHistory history, long decisions, Function<Long, CompletableFuture<?>> checkpoint)

@@ -43,7 +43,8 @@ final class FolderArchive {
 
     void start(DiskHistory history) throws IOException {
         CellArchive archive = new CellArchive(store, standing().prefix(), owner, 0);
-        ArchiveWriter writer = new ArchiveWriter(store, archive, history, this::standing, scratch);
+        ArchiveWriter writer =
+                new ArchiveWriter(store, archive, history, this::standing, (first, last, blocks) -> {}, scratch);
         writer.begin();
         uploads = CompletableFuture.runAsync(
                 () -> upload(writer, history), Executors.newSingleThreadExecutor(Threads.named("archiver")));
