@@ -1,5 +1,12 @@
 package dev.tollgate.admission.waiting;
 
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.LiveLeases;
+import dev.tollgate.model.Estate;
+import java.util.function.Consumer;
+import java.util.Queue;
+import java.util.ArrayDeque;
+import java.util.Arrays;
 import dev.tollgate.admission.Message.End;
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.ResourceState;
@@ -12,7 +19,6 @@ import dev.tollgate.model.Decision;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,10 +28,31 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What this cell runs or has booked on each resource, and when that is expected to end. Queries that are planned to end
- * together are summed, so no question about the future reads them one by one.
+ * together are summed, so no question about the future reads them one by one. Most resources are never asked about, so a
+ * query is only listed under each, and summed when a question comes.
  */
 final class RunningQueries {
-    private record Running(String tenant, double value, double work, Claims claims, long plannedEnd) {}
+    /** A new leader takes up so many of its predecessors' queries at once, and as many in each sweep. No promise rests on them. */
+    static final int INHERITED_AT_ONCE = 10_000;
+
+    private static final class Running {
+        final String tenant;
+        final double value;
+        final double work;
+        final long plannedEnd;
+        /** None once it has ended. */
+        Claims claims;
+        /** By claim. Null until one is. */
+        boolean @Nullable [] summed;
+
+        Running(String tenant, double value, double work, Claims claims, long plannedEnd) {
+            this.tenant = tenant;
+            this.value = value;
+            this.work = work;
+            this.claims = claims;
+            this.plannedEnd = plannedEnd;
+        }
+    }
 
     private static final class Work {
         double coreS;
@@ -45,34 +72,52 @@ final class RunningQueries {
     }
 
     private static final class Use {
+        private static final int FEWEST_LISTED = 8;
+
         final Map<String, Work> byTenant = new HashMap<>();
         final NavigableMap<Long, Slot> byEnd = new TreeMap<>();
-    }
+        final List<Running> unsummed = new ArrayList<>();
+        private int tidyAt = FEWEST_LISTED;
 
-    /** It bounds the pause in which they are all counted. */
-    private static final int MOST_UNCOUNTED = 10_000;
+        void list(Running query) {
+            if (unsummed.size() >= tidyAt) {
+                unsummed.removeIf(listed -> listed.claims.size() == 0);
+                tidyAt = 2 * unsummed.size() + FEWEST_LISTED;
+            }
+            unsummed.add(query);
+        }
+    }
 
     private final ResourceStates states;
     private final Timeline time;
-    /** A busy cell's short queries mostly end before anybody asks about the future, so they are summed only on demand. */
-    private final Map<String, Running> uncounted = new LinkedHashMap<>();
+    private final LiveLeases leases;
+    private final Map<String, Running> running = new HashMap<>();
+    private final Queue<HeldLease> inherited;
 
-    private final Map<String, Running> counted = new HashMap<>();
     /** By the resource's name, since a move changes its index. */
     private final Map<String, Use> uses = new HashMap<>();
 
-    RunningQueries(ResourceStates states, Timeline time) {
-        this.states = states;
-        this.time = time;
+    private @Nullable Use[] byIndex = {};
+
+    RunningQueries(LeaderContext context) {
+        states = context.states();
+        time = context.time();
+        leases = context.leases();
+        inherited = new ArrayDeque<>(leases.all());
+        inheritSome(tenant -> {});
     }
 
-    /** Takes up a query that an earlier leader admitted. */
-    void inherit(HeldLease lease) {
-        Run run = lease.run();
-        if (run != null) {
-            long end = endIn(run.expectedS() - (states.ledger().clockMs() - run.fromMs()) / 1e3);
-            double work = Rank.workOf(run.cores(), run.expectedS());
-            add(lease.id(), new Running(run.tenant(), run.value(), work, lease.claims(), end));
+    /** Takes up some of the queries that earlier leaders admitted, and tells their tenants. */
+    void inheritSome(Consumer<String> tenants) {
+        for (int taken = 0; taken < INHERITED_AT_ONCE && !inherited.isEmpty(); taken++) {
+            HeldLease lease = leases.find(inherited.remove().id());
+            Run run = lease == null ? null : lease.run();
+            if (lease != null && run != null) {
+                long end = endIn(run.expectedS() - (states.ledger().clockMs() - run.fromMs()) / 1e3);
+                double work = Rank.workOf(run.cores(), run.expectedS());
+                add(lease.id(), new Running(run.tenant(), run.value(), work, lease.claims(), end));
+                tenants.accept(run.tenant());
+            }
         }
     }
 
@@ -83,51 +128,66 @@ final class RunningQueries {
     }
 
     private void add(String id, Running query) {
-        uncounted.put(id, query);
-        countAllBut(MOST_UNCOUNTED);
-    }
-
-    private void countAllBut(int newest) {
-        while (uncounted.size() > newest) {
-            Map.Entry<String, Running> oldest = uncounted.entrySet().iterator().next();
-            counted.put(oldest.getKey(), oldest.getValue());
-            count(oldest.getValue(), 1);
-            uncounted.remove(oldest.getKey());
+        running.put(id, query);
+        for (int resource : query.claims.resources()) {
+            unsummedUseOf(resource).list(query);
         }
     }
 
     /** Returns its tenant, if it was running. */
     @Nullable
     String remove(String id) {
-        Running query = uncounted.remove(id);
-        if (query != null) {
-            return query.tenant;
-        }
-        query = counted.remove(id);
+        Running query = running.remove(id);
         if (query == null) {
             return null;
         }
-        count(query, -1);
+        for (int claim = 0; query.summed != null && claim < query.summed.length; claim++) {
+            if (query.summed[claim]) {
+                count(query, claim, -1);
+            }
+        }
+        query.claims = Claims.NONE;
         return query.tenant;
     }
 
-    private void count(Running query, int sign) {
-        for (int claim = 0; claim < query.claims.size(); claim++) {
-            Use use = countedUseOf(query.claims.resources()[claim]);
-            Work work = use.byTenant.computeIfAbsent(query.tenant, absent -> new Work());
-            work.coreS += sign * query.work;
-            work.amount += sign * query.claims.amounts()[claim];
-            work.queries += sign;
-            if (work.queries == 0) {
-                use.byTenant.remove(query.tenant);
+    private Use useOf(int resource) {
+        Use use = unsummedUseOf(resource);
+        for (Running query : use.unsummed) {
+            for (int claim = 0; claim < query.claims.size(); claim++) {
+                if (byIndex[query.claims.resources()[claim]] == use) {
+                    sumOnce(query, claim);
+                }
             }
-            Slot slot = use.byEnd.computeIfAbsent(query.plannedEnd, Slot::new);
-            slot.amount += sign * query.claims.amounts()[claim];
-            slot.value += sign * query.value;
-            slot.queries += sign;
-            if (slot.queries == 0) {
-                use.byEnd.remove(query.plannedEnd);
-            }
+        }
+        use.unsummed.clear();
+        return use;
+    }
+
+    private void sumOnce(Running query, int claim) {
+        if (query.summed == null) {
+            query.summed = new boolean[query.claims.size()];
+        }
+        if (!query.summed[claim]) {
+            query.summed[claim] = true;
+            count(query, claim, 1);
+        }
+    }
+
+    private void count(Running query, int claim, int sign) {
+        Use use = unsummedUseOf(query.claims.resources()[claim]);
+        Work work = use.byTenant.computeIfAbsent(query.tenant, absent -> new Work());
+        work.coreS += sign * query.work;
+        work.amount += sign * query.claims.amounts()[claim];
+        work.queries += sign;
+        if (work.queries == 0) {
+            use.byTenant.remove(query.tenant);
+        }
+        Slot slot = use.byEnd.computeIfAbsent(query.plannedEnd, Slot::new);
+        slot.amount += sign * query.claims.amounts()[claim];
+        slot.value += sign * query.value;
+        slot.queries += sign;
+        if (slot.queries == 0) {
+            use.byEnd.remove(query.plannedEnd);
         }
     }
 
@@ -136,9 +196,8 @@ final class RunningQueries {
         double running = 0;
         if (attempt.lastSetback != null) {
             for (Decision.Blocker blocker : attempt.lastSetback.blockedBy()) {
-                countAllBut(0);
-                Use use = uses.get(blocker.resource());
-                Work work = use == null ? null : use.byTenant.get(attempt.query.tenant());
+                int resource = states.estate().resourceIndex(blocker.resource());
+                Work work = resource == Estate.NONE ? null : useOf(resource).byTenant.get(attempt.query.tenant());
                 running = work == null ? running : Math.max(running, work.coreS);
             }
         }
@@ -207,13 +266,16 @@ final class RunningQueries {
         return end + Math.floorMod(-end, WaitingRules.GRAIN);
     }
 
-    private Use useOf(int resource) {
-        countAllBut(0);
-        return countedUseOf(resource);
-    }
-
-    private Use countedUseOf(int resource) {
-        return uses.computeIfAbsent(states.estate().charter().resources().get(resource), name -> new Use());
+    private Use unsummedUseOf(int resource) {
+        if (resource >= byIndex.length) {
+            byIndex = Arrays.copyOf(byIndex, states.count());
+        }
+        Use use = byIndex[resource];
+        if (use == null) {
+            use = uses.computeIfAbsent(states.estate().charter().resources().get(resource), name -> new Use());
+            byIndex[resource] = use;
+        }
+        return use;
     }
 
     private static long sum(Collection<Slot> slots) {

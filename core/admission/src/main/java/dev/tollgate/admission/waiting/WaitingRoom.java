@@ -54,8 +54,7 @@ public final class WaitingRoom {
         states = context.states();
         time = context.time();
         this.onTimeUp = onTimeUp;
-        running = new RunningQueries(states, time);
-        context.leases().all().forEach(running::inherit);
+        running = new RunningQueries(context);
         turns = new TenantTurns(running, time, states.estate().tenants());
         Statements statements = new Statements(states);
         forecasts = new Forecasts(context, running, statements);
@@ -74,6 +73,7 @@ public final class WaitingRoom {
     }
 
     public void sweep() {
+        running.inheritSome(turns::loadChanged);
         turns.weighted().sweep();
         owed.sweep();
         holds.sweep();

@@ -43,7 +43,7 @@ class RankedQueueTest implements Outbox, RankedQueue.Ranking {
             LearnedPricing.policy(),
             this,
             0);
-    private final RunningQueries running = new RunningQueries(context.states(), context.time());
+    private final RunningQueries running = new RunningQueries(context);
     private final TenantTurns turns = new TenantTurns(running, context.time(), TenantTree.EMPTY);
     private final RankedQueue queue = new RankedQueue(this);
     private long ranksComputed;
