@@ -1,7 +1,5 @@
 package dev.tollgate.admission.scheduling;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tollgate.admission.Backlog;
 import dev.tollgate.admission.attempts.Attempt;
 import dev.tollgate.admission.state.Timeline;
@@ -24,7 +22,7 @@ import java.util.stream.Collectors;
  * while the backlog is short, deep queues pool their turns, and spend them on whichever query came first.
  */
 public final class Intake {
-    /** Planning yields after this long, so that renewals, echoes and commits do not wait behind a backlog. */
+    /** The usual {@link TurnLength}. Planning then yields, so that renewals, echoes and commits do not wait behind a backlog. */
     public static final long TURN = 5 * Timeline.MILLISECOND;
 
     /** What a plan is taken to cost until it has been timed, and at least. */
@@ -59,6 +57,8 @@ public final class Intake {
         /** The quickest of its last few plans. A pause lengthens only one of them. */
         long timePerPlan;
 
+        long lastPlan;
+
         private long quickest = Long.MAX_VALUE;
         private int timed;
 
@@ -72,6 +72,7 @@ public final class Intake {
         }
 
         void took(long time) {
+            lastPlan = time;
             quickest = Math.min(quickest, time);
             if (++timed == PLANS_TIMED_TOGETHER) {
                 timePerPlan = quickest;
@@ -82,6 +83,10 @@ public final class Intake {
 
         boolean isEmpty() {
             return again.isEmpty() && arrivals.isEmpty();
+        }
+
+        Deque<Attempt> queueFor(Attempt attempt) {
+            return attempt.wasPlanned() ? again : arrivals;
         }
 
         boolean isDeep() {
@@ -107,7 +112,9 @@ public final class Intake {
     }
 
     void add(Attempt attempt) {
-        queueOf(attempt).add(attempt);
+        Lane lane = laneOf(attempt);
+        lane.served = lane.isEmpty() ? Math.max(lane.served, virtualTime) : lane.served;
+        lane.queueFor(attempt).add(attempt);
         count(attempt, 1);
     }
 
@@ -116,7 +123,7 @@ public final class Intake {
     }
 
     /** Takes a turn's worth, in fair order. Report each to {@link #planned} or {@link #putBack}. */
-    List<Attempt> takeTurn() {
+    List<Attempt> takeTurn(long length) {
         List<Attempt> due = new ArrayList<>();
         PriorityQueue<Lane> next = new PriorityQueue<>();
         // An idle lane is kept while it is ahead, so that pausing for a moment does not clear a tenant's debt.
@@ -127,20 +134,26 @@ public final class Intake {
             }
         }
         PriorityQueue<Lane> pooled = pooledLanes();
-        virtualTime = next.isEmpty() ? virtualTime : next.element().served;
-        for (long taken = 0; taken < TURN && !next.isEmpty() && next.element().served < virtualTime + TURN; ) {
+        // A turn's queries are not planned in this order, so a tenant that is far ahead stays out of it.
+        long farAhead = (next.isEmpty() ? virtualTime : next.element().served) + length;
+        for (long taken = 0; taken < length && !next.isEmpty() && next.element().served < farAhead; ) {
             Lane lane = next.remove();
+            virtualTime = lane.served;
             Attempt attempt = lane.pooled
                     ? takeOldest(pooled)
                     : lane.again.isEmpty() ? lane.arrivals.remove() : lane.again.remove();
             count(attempt, -1);
             due.add(attempt);
             lane.served += estimate(attempt);
-            taken += estimate(attempt);
+            // What does not fit is put back, but in the turn's order, which is not the fair one.
+            taken += Math.max(estimate(attempt), lane.lastPlan / Drafts.PLANNERS);
             if (!lane.isEmpty()) {
                 next.add(lane);
             }
         }
+        // New tenants start just before whoever is next. Further back, one in each turn would keep the busy ones out
+        // for good.
+        virtualTime = next.isEmpty() ? virtualTime : Math.max(virtualTime, next.element().served - 1);
         return due;
     }
 
@@ -172,7 +185,7 @@ public final class Intake {
     }
 
     void planned(Attempt attempt, long took) {
-        Lane lane = requireNonNull(lanes.get(attempt.query.tenant()));
+        Lane lane = laneOf(attempt);
         lane.served += Math.max(0, took - estimate(attempt));
         lane.took(took);
     }
@@ -182,14 +195,16 @@ public final class Intake {
         List<Attempt> newestFirst = new ArrayList<>(unplanned);
         newestFirst.sort((one, other) -> Long.compare(other.arrivedAt, one.arrivedAt));
         for (Attempt attempt : newestFirst) {
-            queueOf(attempt).addFirst(attempt);
-            requireNonNull(lanes.get(attempt.query.tenant())).served -= estimate(attempt);
+            Lane lane = laneOf(attempt);
+            lane.queueFor(attempt).addFirst(attempt);
+            lane.served -= estimate(attempt);
+            virtualTime = Math.min(virtualTime, lane.served);
             count(attempt, 1);
         }
     }
 
     private void count(Attempt attempt, int change) {
-        Lane lane = requireNonNull(lanes.get(attempt.query.tenant()));
+        Lane lane = laneOf(attempt);
         busyLanes -= Long.signum(lane.queued);
         lane.queued += change * estimate(attempt);
         busyLanes += Long.signum(lane.queued);
@@ -227,14 +242,13 @@ public final class Intake {
         return lane.arrivals.isEmpty() ? 0 : time.now() - lane.arrivals.element().arrivedAt;
     }
 
-    private Deque<Attempt> queueOf(Attempt attempt) {
+    private Lane laneOf(Attempt attempt) {
         Lane lane = lanes.get(attempt.query.tenant());
         if (lane == null) {
             lane = new Lane(lanesMade++, virtualTime);
             lanes.put(attempt.query.tenant(), lane);
         }
-        lane.served = lane.isEmpty() ? Math.max(lane.served, virtualTime) : lane.served;
-        return attempt.wasPlanned() ? lane.again : lane.arrivals;
+        return lane;
     }
 
     private static long estimate(Attempt attempt) {

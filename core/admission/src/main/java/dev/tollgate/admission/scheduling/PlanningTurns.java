@@ -37,6 +37,7 @@ public final class PlanningTurns {
     private final Intake intake;
     private final WaitingRoom waitingRoom;
     private final Drafts drafts;
+    private final TurnLength length;
     private final Consumer<Attempt> wake;
     private final BiConsumer<Attempt, @Nullable Plan> plan;
     private final TimeoutPolicy timeouts;
@@ -72,6 +73,11 @@ public final class PlanningTurns {
                         .anyMatch(tenant -> tenant.maxDailyUsd() != null || tenant.maxMonthlyUsd() != null);
         time = context.time();
         drafts = new Drafts(context);
+        length = new TurnLength(context.outbox());
+    }
+
+    public TurnLength length() {
+        return length;
     }
 
     long nextDue() {
@@ -93,19 +99,20 @@ public final class PlanningTurns {
             return;
         }
         long before = context.outbox().stopwatch();
+        long turn = length.next();
         boolean wasDrafting = !drafting.isEmpty();
         if (wasDrafting) {
             List<Attempt> due = takeDrafted();
             List<Attempt> left = bookDrafts(due, true);
-            planArrivals(left, left.size() < due.size(), before + Intake.TURN);
+            planArrivals(left, left.size() < due.size(), before + turn);
         } else if (hasArrivals()) {
-            planArrivals(draftAhead(), false, before + Intake.TURN);
+            planArrivals(draftAhead(turn), false, before + turn);
         }
         if (drafting.isEmpty() && waitingRoom.mayHaveNext() && time.now() >= waitersRestUntil) {
             planWaiters();
         }
         if (wasDrafting && hasArrivals()) {
-            planArrivals(draftAhead(), true, before + Intake.TURN);
+            planArrivals(draftAhead(turn), true, before + turn);
         }
         if (context.outbox().stopwatch() - before > 2 * Intake.TURN) {
             slowTurnAt = time.now();
@@ -129,13 +136,13 @@ public final class PlanningTurns {
     }
 
     /** Takes the next turn's queries, and returns them unless they are being drafted. */
-    private List<Attempt> draftAhead() {
-        List<Attempt> due = intake.takeTurn();
+    private List<Attempt> draftAhead(long turn) {
+        List<Attempt> due = intake.takeTurn(turn);
         due.removeIf(attempt -> attempt.is(DONE));
         if (due.size() >= CROWD) {
             due.sort(LEAST_BULKY);
         }
-        if (!drafts.begin(due, context.outbox().stopwatch() + Intake.TURN)) {
+        if (!drafts.begin(due, context.outbox().stopwatch() + turn)) {
             return due;
         }
         drafting = due;

@@ -1,14 +1,9 @@
 package dev.tollgate.admission.waiting;
 
-import dev.tollgate.admission.state.LeaderContext;
-import dev.tollgate.admission.state.LiveLeases;
-import dev.tollgate.model.Estate;
-import java.util.function.Consumer;
-import java.util.Queue;
-import java.util.ArrayDeque;
-import java.util.Arrays;
 import dev.tollgate.admission.Message.End;
 import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.LiveLeases;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
@@ -16,13 +11,18 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Run;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -197,7 +197,9 @@ final class RunningQueries {
         if (attempt.lastSetback != null) {
             for (Decision.Blocker blocker : attempt.lastSetback.blockedBy()) {
                 int resource = states.estate().resourceIndex(blocker.resource());
-                Work work = resource == Estate.NONE ? null : useOf(resource).byTenant.get(attempt.query.tenant());
+                Work work = resource == Estate.NONE
+                        ? null
+                        : useOf(resource).byTenant.get(attempt.query.tenant());
                 running = work == null ? running : Math.max(running, work.coreS);
             }
         }

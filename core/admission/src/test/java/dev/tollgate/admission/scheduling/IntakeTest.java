@@ -62,7 +62,7 @@ class IntakeTest {
         add("flood", 600, 1);
         time.moveTo(Timeline.SECOND);
 
-        List<Attempt> turn = intake.takeTurn();
+        List<Attempt> turn = intake.takeTurn(Intake.TURN);
         assertThat(intake.overloadedTenants()).isEmpty();
         intake.putBack(turn);
         assertThat(intake.overloadedTenants()).containsExactly("flood");
@@ -102,11 +102,36 @@ class IntakeTest {
         add("shallow", 8, 1);
         time.moveTo(waitedMs * Timeline.MILLISECOND);
 
-        Map<String, Long> turn = intake.takeTurn().stream()
+        Map<String, Long> turn = intake.takeTurn(Intake.TURN).stream()
                 .collect(Collectors.groupingBy(attempt -> attempt.query.tenant(), Collectors.counting()));
 
         assertThat(turn.get("shallow")).isEqualTo(8);
         assertThat(turn.get("first")).isEqualTo(first);
         assertThat(turn.getOrDefault("second", 0L)).isEqualTo(second);
+    }
+
+    @Test
+    void aBusyTenantKeepsUpThoughEveryTurnBringsANewOne() {
+        for (int turn = 0; turn < 200; turn++) {
+            add("busy", 20, 1);
+            add("new" + turn, 1, 1);
+            intake.takeTurn(Intake.TURN).forEach(attempt -> intake.planned(attempt, 200));
+            time.moveTo(time.now() + Intake.TURN);
+
+            assertThat(intake.longestDelay()).isLessThan(4 * Intake.TURN);
+        }
+    }
+
+    @Test
+    void aTenantWhoseQueryWasPutBackHasTheNextTurnWithoutTheOneThatUsedUpTheLast() {
+        add("slow", 100, 1);
+        add("light", 1, 1);
+        List<Attempt> turn = intake.takeTurn(Intake.TURN);
+        intake.planned(turn.remove(0), 4 * Intake.TURN);
+        intake.putBack(turn);
+
+        assertThat(intake.takeTurn(Intake.TURN))
+                .extracting(attempt -> attempt.query.tenant())
+                .containsExactly("light");
     }
 }

@@ -61,7 +61,9 @@ class RunningQueriesTest implements Outbox {
             }
             int resource = random.nextInt(SITES.size());
             if (random.nextInt(1 << (3 * resource)) == 0) {
-                long held = live.values().stream().mapToLong(claims -> claims.amountOf(resource)).sum();
+                long held = live.values().stream()
+                        .mapToLong(claims -> claims.amountOf(resource))
+                        .sum();
                 assertThat(running.heldBy(query.tenant(), resource)).isEqualTo(held);
                 assertThat(running.plannedToEndBetween(context.states().get(resource), 0, Long.MAX_VALUE))
                         .isEqualTo(held);
