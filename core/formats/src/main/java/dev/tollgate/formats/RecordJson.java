@@ -24,6 +24,7 @@ final class RecordJson {
     private static final byte[] RESULT_ROUTE = literal(",'result_route':");
     private static final byte[] MILLICORES = literal("],'reserved':{'millicores':{");
     private static final byte[] KBPS = literal("},'kbps':{");
+    private static final byte[] RESOURCES = literal("},'resources':{");
     private static final byte[] USD = literal("}},'usd':");
     private static final byte[] FLOOR = literal(",'floor':");
     private static final byte[] FINISH_WITHIN = literal(",'deadline':{'finish_within_s':");
@@ -93,6 +94,9 @@ final class RecordJson {
         }
         write(out.raw(MILLICORES), placement.reserved().millicores());
         write(out.raw(KBPS), placement.reserved().kbps());
+        if (!placement.reserved().resources().isEmpty()) {
+            writeBySite(out.raw(RESOURCES), placement.reserved().resources());
+        }
         out.raw(USD).number(placement.usd());
         if (placement.floor() != 1) {
             out.raw(FLOOR).number(placement.floor());
@@ -112,6 +116,20 @@ final class RecordJson {
         int start = out.size();
         amounts.forEach((name, amount) ->
                 out.separate(out.size() - start).text(name).raw(':').whole(amount));
+    }
+
+    private static void writeBySite(JsonWriter out, Map<String, Map<String, Double>> resources) {
+        int start = out.size();
+        resources.forEach((site, amounts) -> {
+            int first = out.separate(out.size() - start)
+                    .text(site)
+                    .raw(':')
+                    .raw('{')
+                    .size();
+            amounts.forEach((name, amount) ->
+                    out.separate(out.size() - first).text(name).raw(':').number(amount));
+            out.raw('}');
+        });
     }
 
     @SuppressWarnings("EnumOrdinal") // The table is made from the enum.

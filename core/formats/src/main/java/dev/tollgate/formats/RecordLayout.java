@@ -1,5 +1,6 @@
 package dev.tollgate.formats;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -60,12 +61,21 @@ public final class RecordLayout<T extends Record> {
             if (at >= skipped) {
                 accessors[at] = lookup.unreflect(components[at].getAccessor()).asType(MethodType.genericMethodType(1));
                 codecs[at] = FieldCodec.of(components[at].getGenericType());
-                zeros[at] = ZEROS.get(types[at]);
+                zeros[at] = isLeftOutIfEmpty(components[at]) ? Map.of() : ZEROS.get(types[at]);
             }
         }
         constructor = lookup.findConstructor(type, MethodType.methodType(void.class, types))
                 .asType(MethodType.genericMethodType(types.length))
                 .asSpreader(Object[].class, types.length);
+    }
+
+    /** A map that JSON leaves out when it is empty takes no bytes here either. */
+    private static boolean isLeftOutIfEmpty(RecordComponent component) {
+        JsonInclude include = component.getAccessor().getAnnotation(JsonInclude.class);
+        return component.getType() == Map.class
+                && include != null
+                && include.value() == JsonInclude.Include.NON_EMPTY
+                && !component.getAnnotatedType().isAnnotationPresent(Nullable.class);
     }
 
     public void write(Packer out, T value) {

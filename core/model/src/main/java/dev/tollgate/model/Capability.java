@@ -131,6 +131,8 @@ public enum Capability {
     /** The leader logs its cell's outages and the steps of its date, so that reports need not infer them. */
     STATED_TIME(FeatureLevel.FIVE),
 
+    /** Sites have memory, GPUs and the like, which inputs ask for, placements reserve and tenants have quotas on. */
+    NAMED_RESOURCES(FeatureLevel.FIVE),
     /** A cell may remove a voter, and add a standby in its place. */
     STANDBYS(FeatureLevel.FIVE),
 

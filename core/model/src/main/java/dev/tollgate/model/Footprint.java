@@ -27,6 +27,7 @@ public final class Footprint {
         }
         for (Input input : query.inputs()) {
             bytes += OBJECT_BYTES + of(input.name()) + of(input.group()) + of(input.sites()) + of(input.allowedSites());
+            bytes += ofAmounts(input.resources());
         }
         return bytes;
     }
@@ -48,12 +49,19 @@ public final class Footprint {
         long bytes = OBJECT_BYTES
                 * (placement.reserved().millicores().size()
                         + placement.reserved().kbps().size());
+        for (Map<String, Double> amounts : placement.reserved().resources().values()) {
+            bytes += OBJECT_BYTES + ofAmounts(amounts);
+        }
         for (Placement.Part part : placement.parts()) {
             bytes += 2 * OBJECT_BYTES
                     + Long.BYTES
                             * (long) (part.route().size() + part.resultRoute().size());
         }
         return bytes;
+    }
+
+    private static long ofAmounts(Map<String, Double> byName) {
+        return byName.isEmpty() ? 0 : 2 * OBJECT_BYTES * (1 + byName.size()) + of(byName.keySet());
     }
 
     public static long of(@Nullable Actual actual) {

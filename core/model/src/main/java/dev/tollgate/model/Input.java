@@ -3,7 +3,9 @@ package dev.tollgate.model;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param splittable always false in a group
  * @param allowedSites null for all
  * @param days how many of its table's newest days it reads, or null for all. No decision depends on it.
+ * @param resources the {@link NamedResources} that its work holds, in full whatever its speed
  */
 public record Input(
         String name,
@@ -24,7 +27,9 @@ public record Input(
         boolean splittable,
         @Nullable String group,
         @Nullable List<String> allowedSites,
-        @Nullable Integer days) {
+        @Nullable Integer days,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Double> resources) {
+
     public static final int MAX_DAYS = 100_000;
     private static final double MAX_GB = 1e7;
 
@@ -40,6 +45,21 @@ public record Input(
         if (days != null) {
             Require.between("days", days, 1, MAX_DAYS);
         }
+        resources = NamedResources.asked(resources);
+    }
+
+    /** With no named resources. */
+    public Input(
+            String name,
+            List<String> sites,
+            double gb,
+            double cores,
+            double outputGb,
+            boolean splittable,
+            @Nullable String group,
+            @Nullable List<String> allowedSites,
+            @Nullable Integer days) {
+        this(name, sites, gb, cores, outputGb, splittable, group, allowedSites, days, Map.of());
     }
 
     /** A read of all of a table's days. */
@@ -56,11 +76,15 @@ public record Input(
     }
 
     public Input withSites(List<String> other) {
-        return new Input(name, other, gb, cores, outputGb, splittable, group, allowedSites, days);
+        return new Input(name, other, gb, cores, outputGb, splittable, group, allowedSites, days, resources);
     }
 
     public Input withDays(@Nullable Integer other) {
-        return new Input(name, sites, gb, cores, outputGb, splittable, group, allowedSites, other);
+        return new Input(name, sites, gb, cores, outputGb, splittable, group, allowedSites, other, resources);
+    }
+
+    public Input withResources(Map<String, Double> other) {
+        return new Input(name, sites, gb, cores, outputGb, splittable, group, allowedSites, days, other);
     }
 
     /** A splittable input with no output, which may go anywhere. */
@@ -78,7 +102,8 @@ public record Input(
             @Nullable Boolean splittable,
             @Nullable String group,
             @Nullable List<String> allowedSites,
-            @Nullable Integer days) {
+            @Nullable Integer days,
+            @Nullable Map<String, Double> resources) {
         return new Input(
                 requireNonNullElse(name, ""),
                 Require.present("sites", sites),
@@ -88,6 +113,7 @@ public record Input(
                 requireNonNullElse(splittable, true),
                 group,
                 allowedSites,
-                days);
+                days,
+                requireNonNullElse(resources, Map.of()));
     }
 }

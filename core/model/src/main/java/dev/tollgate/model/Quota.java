@@ -1,6 +1,8 @@
 package dev.tollgate.model;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A kind of cap on what a tenant and those below it hold at once. Each cap is a {@link Resource}. */
@@ -24,7 +26,7 @@ public enum Quota {
         this.scale = scale;
     }
 
-    /** Null if the resource is no quota. One that has moved keeps its name, behind a version and a slash. */
+    /** Null if the resource is none of these. One that has moved keeps its name, behind a version and a slash. */
     public static @Nullable Quota of(String resource) {
         int start = resource.startsWith("v") ? resource.indexOf('/') + 1 : 0;
         for (Quota quota : ALL) {
@@ -33,6 +35,20 @@ public enum Quota {
             }
         }
         return null;
+    }
+
+    /** The capacity of each quota that the tenant's entry sets, by its resource's name. Those on named resources come last. */
+    public static Map<String, Long> setBy(TenantLimit tenant) {
+        Map<String, Long> quotas = new LinkedHashMap<>();
+        for (Quota quota : ALL) {
+            if (quota.isSetBy(tenant)) {
+                quotas.put(quota.resourceName(tenant.name()), quota.capacity(tenant));
+            }
+        }
+        tenant.maxResources()
+                .forEach((name, most) -> quotas.put(
+                        NamedResources.quotaName(name, tenant.name()), NamedResources.thousandthsOffered(most)));
+        return quotas;
     }
 
     public String resourceName(String tenant) {
@@ -48,7 +64,7 @@ public enum Quota {
         return capOf(tenant) != null;
     }
 
-    long capacity(TenantLimit tenant) {
+    private long capacity(TenantLimit tenant) {
         Number cap = capOf(tenant);
         return cap == null ? Estate.UNLIMITED : Math.round(cap.doubleValue() * scale);
     }

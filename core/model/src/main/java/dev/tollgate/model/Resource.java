@@ -1,9 +1,9 @@
 package dev.tollgate.model;
 
 /**
- * Something that can be reserved, in whole millicores, kbit/s, queries or millionths of a dollar.
+ * Something that can be reserved, in whole millicores, kbit/s, thousandths of a named resource, queries or millionths of a dollar.
  *
- * @param from the index of the site where a link starts, the site itself for compute or a pool, or else -1
+ * @param from the index of the site where a link starts, the site itself for compute, a named resource or a pool, or else -1
  * @param to likewise, where a link ends
  * @param capacity what new reservations must stay within
  * @param owner the index of the cell that owns it
@@ -14,7 +14,9 @@ public record Resource(
     public enum Kind {
         COMPUTE,
         LINK,
-        QUOTA
+        QUOTA,
+        /** A site's stock of one of the {@link NamedResources}. It answers whenever its site does, so it is not probed. */
+        NAMED
     }
 
     /** A part of a site: see {@link Guarantees}. */

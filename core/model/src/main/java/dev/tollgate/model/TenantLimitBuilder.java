@@ -21,6 +21,7 @@ public final class TenantLimitBuilder {
     private @Nullable Integer maxRunning;
     private @Nullable Double maxRunS;
     private @Nullable Boolean preemptible;
+    private Map<String, Double> maxResources;
 
     TenantLimitBuilder(TenantLimit from) {
         name = from.name();
@@ -39,6 +40,7 @@ public final class TenantLimitBuilder {
         maxRunning = from.maxRunning();
         maxRunS = from.maxRunS();
         preemptible = from.preemptible();
+        maxResources = from.maxResources();
     }
 
     public TenantLimitBuilder maxCores(@Nullable Double value) {
@@ -116,6 +118,11 @@ public final class TenantLimitBuilder {
         return this;
     }
 
+    public TenantLimitBuilder maxResources(Map<String, Double> value) {
+        maxResources = value;
+        return this;
+    }
+
     public TenantLimit build() {
         return new TenantLimit(
                 name,
@@ -133,6 +140,7 @@ public final class TenantLimitBuilder {
                 weight,
                 maxRunning,
                 maxRunS,
-                preemptible);
+                preemptible,
+                maxResources);
     }
 }

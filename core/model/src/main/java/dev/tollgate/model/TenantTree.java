@@ -82,9 +82,9 @@ public final class TenantTree {
                     || (tenant != null && tenant.isWithin(level.name()))) {
                 continue;
             }
-            for (Quota quota : Quota.ALL) {
-                if (quota.isSetBy(level) && quota.isSetBy(inForce.rules())) {
-                    return quota.resourceName(level.name());
+            for (String quota : Quota.setBy(level).keySet()) {
+                if (Quota.setBy(inForce.rules()).containsKey(quota)) {
+                    return quota;
                 }
             }
         }

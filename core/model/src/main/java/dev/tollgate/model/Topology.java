@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -15,13 +16,15 @@ import org.jspecify.annotations.Nullable;
  * The sites, the links between them and the tenants' limits, as the operator writes them.
  *
  * @param admissionUsd what admitting a query of value 1 is worth in dollars, or null to leave that to the prices
+ * @param wholeResources the {@link NamedResources} of which no part may hold a fraction
  */
 @JsonIgnoreProperties("version") // That of a SavedTopology.
 public record Topology(
         List<Site> sites,
         List<Link> links,
         List<TenantLimit> tenants,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double admissionUsd) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Double admissionUsd,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> wholeResources) {
     public static final int MAX_SITES = 1000;
     public static final int MAX_TENANTS = 20_000;
 
@@ -41,6 +44,14 @@ public record Topology(
         Guarantees.check(sites, tenants);
         TenantTree.check(tenants);
         admissionUsd = admissionUsd == null ? null : Require.between("admission_usd", admissionUsd, 1e-6, 1e9);
+        wholeResources = List.copyOf(new TreeSet<>(Require.entries(
+                "whole_resources", requireNonNullElse(wholeResources, List.of()), 0, NamedResources.MOST)));
+        NamedResources.check(sites, wholeResources, tenants);
+    }
+
+    /** With no whole resources. */
+    public Topology(List<Site> sites, List<Link> links, List<TenantLimit> tenants, @Nullable Double admissionUsd) {
+        this(sites, links, tenants, admissionUsd, List.of());
     }
 
     public Topology(List<Site> sites, List<Link> links, List<TenantLimit> tenants) {
@@ -52,7 +63,23 @@ public record Topology(
     }
 
     public Topology withAdmissionUsd(@Nullable Double usd) {
-        return new Topology(sites, links, tenants, usd);
+        return new Topology(sites, links, tenants, usd, wholeResources);
+    }
+
+    public Topology withSites(List<Site> other) {
+        return new Topology(other, links, tenants, admissionUsd, wholeResources);
+    }
+
+    public Topology withLinks(List<Link> other) {
+        return new Topology(sites, other, tenants, admissionUsd, wholeResources);
+    }
+
+    public Topology withTenants(List<TenantLimit> other) {
+        return new Topology(sites, links, other, admissionUsd, wholeResources);
+    }
+
+    public Topology withWholeResources(List<String> other) {
+        return new Topology(sites, links, tenants, admissionUsd, other);
     }
 
     /**
@@ -65,6 +92,12 @@ public record Topology(
                     "tenants",
                     "has " + tenants.size() + " entries. Give at most " + MAX_TENANTS_OF_OLD_NODES
                             + " until every replica and agent runs this release.");
+        }
+        for (int i = 0; i < sites.size(); i++) {
+            // No other field can name a resource unless a site does.
+            if (!sites.get(i).resources().isEmpty()) {
+                Capability.NAMED_RESOURCES.requireFor("sites[" + i + "].resources", featureLevel);
+            }
         }
         Set<String> known = inForce.stream().map(TenantLimit::name).collect(Collectors.toSet());
         for (int i = 0; i < tenants.size(); i++) {

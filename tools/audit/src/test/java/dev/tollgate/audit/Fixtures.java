@@ -34,6 +34,16 @@ final class Fixtures {
                 List.of(new Cell("east", List.of("a"), List.of("a")), new Cell("west", List.of("b"), List.of("b"))));
     }
 
+    /** The same, with that much memory at each site. */
+    static ClusterConfig charter(int cores, double memoryGb) {
+        Topology plain = topology(cores);
+        return ClusterConfig.found(
+                plain.withSites(plain.sites().stream()
+                        .map(site -> site.withResources(Map.of("memory_gb", memoryGb)))
+                        .toList()),
+                charter(cores).cells());
+    }
+
     static Query query(String id, String copy, int cores) {
         return Query.of(id, 8, List.of(Input.of(List.of(copy), 1, cores)));
     }
@@ -45,7 +55,10 @@ final class Fixtures {
                 List.of(new Placement.Part(0, 1, site, moves ? List.of(copy, site) : List.of(site), List.of(site))),
                 new Placement.Reserved(
                         Map.of(site, Math.round(query.cores() * 1000)),
-                        moves ? Map.of(copy + ">" + site, 1_000_000L) : Map.of()),
+                        moves ? Map.of(copy + ">" + site, 1_000_000L) : Map.of(),
+                        query.inputs().get(0).resources().isEmpty()
+                                ? Map.of()
+                                : Map.of(site, query.inputs().get(0).resources())),
                 moves ? 0.02 : 0);
         return new Decision.Admission(query.id(), placement, 0, 1);
     }

@@ -14,11 +14,13 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Exchange;
 import dev.tollgate.model.Exchange.Op;
+import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +30,9 @@ final class LedgerRig {
     enum Bug {
         NONE,
         IGNORES_CAPACITY,
+        /** No bug, but memory that binds before the cores do. */
+        NONE_WITH_MEMORY,
+        OVERBOOKS_MEMORY,
         INVENTS_LOANS,
         RESTORES_OLD_DISK,
         READS_STALE_REPLICA,
@@ -37,6 +42,7 @@ final class LedgerRig {
     }
 
     private static final int CORES = 40;
+    private static final double MEMORY_GB = 50;
     private static final long STEP_MS = 20;
 
     private final Bug bug;
@@ -59,7 +65,13 @@ final class LedgerRig {
         outage = Outage.ofSite("b", Fixtures.at(steps * STEP_MS / 4), Fixtures.at(steps * STEP_MS / 3));
         for (int cell = 0; cell < 2; cell++) {
             int cores = bug == Bug.IGNORES_CAPACITY ? 2 * CORES : CORES;
-            ledgers[cell] = new Ledger(Snapshot.founding(Fixtures.charter(cores), cell), histories[cell]);
+            ledgers[cell] = new Ledger(
+                    Snapshot.founding(
+                            hasMemory()
+                                    ? Fixtures.charter(cores, bug == Bug.OVERBOOKS_MEMORY ? 2 * MEMORY_GB : MEMORY_GB)
+                                    : Fixtures.charter(cores),
+                            cell),
+                    histories[cell]);
             apply(cell, new Entry.Barrier());
         }
     }
@@ -86,8 +98,13 @@ final class LedgerRig {
         int choice = queries.isEmpty() ? 0 : random.nextInt(10);
         if (choice < 2) {
             String id = "q" + queries.size() + "@" + SITES.get(random.nextInt(2));
-            queries.add(Fixtures.query(id, SITES.get(random.nextInt(2)), random.nextInt(8))
-                    .withLeaseS(2));
+            Query query = Fixtures.query(id, SITES.get(random.nextInt(2)), random.nextInt(8))
+                    .withLeaseS(2);
+            Input input = query.inputs().get(0);
+            queries.add(
+                    hasMemory()
+                            ? query.withInputs(List.of(input.withResources(Map.of("memory_gb", 4 * input.cores()))))
+                            : query);
             submit(queries.get(queries.size() - 1));
             return;
         }
@@ -101,6 +118,10 @@ final class LedgerRig {
             case 7 -> ask(Op.CANCEL, id, null, new Entry.Cancel(id));
             default -> moveLoan(random.nextInt(2));
         }
+    }
+
+    private boolean hasMemory() {
+        return bug == Bug.NONE_WITH_MEMORY || bug == Bug.OVERBOOKS_MEMORY;
     }
 
     private void submit(Query query) {
@@ -166,6 +187,9 @@ final class LedgerRig {
         if (bug == Bug.IGNORES_CAPACITY) {
             events = new ArrayList<>(events);
             events.set(0, new Event.Amend(1, Fixtures.at(0), Fixtures.charter(CORES / 2)));
+        } else if (bug == Bug.OVERBOOKS_MEMORY) {
+            events = new ArrayList<>(events);
+            events.set(0, new Event.Amend(1, Fixtures.at(0), Fixtures.charter(CORES, MEMORY_GB)));
         }
         return events;
     }

@@ -21,9 +21,17 @@ class PlantedBugTest {
         assertThat(report.checked().expired()).isPositive();
     }
 
+    @Test
+    void honestLedgersWithMemoryRaiseNoAlarm() throws IOException {
+        AuditReport report = new LedgerRig(Bug.NONE_WITH_MEMORY, 1, STEPS).run();
+        assertThat(report.examples()).isEmpty();
+        assertThat(report.checked().admissions()).isGreaterThan(50);
+    }
+
     @ParameterizedTest
     @CsvSource({
         "IGNORES_CAPACITY, CAPACITY, that is not lent",
+        "OVERBOOKS_MEMORY, CAPACITY, /memory_gb",
         "INVENTS_LOANS, CAPACITY, has logged only",
         "RESTORES_OLD_DISK, DURABILITY, no history holds its decision",
         "READS_STALE_REPLICA, DURABILITY, read as undecided",

@@ -7,6 +7,7 @@ import dev.tollgate.admission.state.Silences;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Resource;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -96,7 +97,7 @@ public final class StallDetector {
     }
 
     private int silentReviewsOf(ResourceState state) {
-        return state.rule == LoanRule.SITE_OR_LINK
+        return state.rule == LoanRule.SITE_OR_LINK && state.resource().kind() != Resource.Kind.NAMED
                 ? silentReviews.getOrDefault(state.index, 0)
                 : silentOwnerReviews.getOrDefault(state.resource().owner(), 0);
     }

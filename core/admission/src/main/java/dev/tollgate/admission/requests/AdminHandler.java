@@ -264,7 +264,8 @@ public final class AdminHandler {
             price[resource] = state.resource().kind() == Resource.Kind.QUOTA
                     ? 0
                     : context.pricing().price(resource, states);
-            reachable[resource] = state.reachable();
+            reachable[resource] =
+                    (state.resource().kind() == Resource.Kind.NAMED ? states.siteOf(state) : state).reachable();
             held[resource] = state.held();
             usedByOthers[resource] = state.usedByOthers();
             // What still runs under a former owner may be above a capacity that has been lowered since.

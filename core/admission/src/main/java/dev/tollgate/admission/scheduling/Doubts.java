@@ -121,10 +121,11 @@ final class Doubts {
                 usable.addAll(states.poolsOpenTo(tenant, state));
             }
         }
+        states.namedResources().stream()
+                .filter(state -> state.usedByOthers() > 0)
+                .forEach(usable::add);
         for (TenantLimit level : tenant.levels()) {
-            Quota.ALL.stream()
-                    .filter(quota -> quota.isSetBy(level))
-                    .forEach(quota -> usable.add(states.named(quota.resourceName(level.name()))));
+            Quota.setBy(level).keySet().forEach(quota -> usable.add(states.named(quota)));
         }
         usable.addAll(TenantLimits.of(tenant, states).budgets());
         return usable.stream().mapToInt(state -> state.index).toArray();

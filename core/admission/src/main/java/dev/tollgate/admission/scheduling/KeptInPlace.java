@@ -73,14 +73,15 @@ final class KeptInPlace {
             inputs.set(
                     index,
                     new Input(
-                            input.name(),
-                            List.of(part.route().get(0)),
-                            input.gb(),
-                            input.cores(),
-                            input.outputGb(),
-                            false,
-                            input.group(),
-                            part.route()));
+                                    input.name(),
+                                    List.of(part.route().get(0)),
+                                    input.gb(),
+                                    input.cores(),
+                                    input.outputGb(),
+                                    false,
+                                    input.group(),
+                                    part.route())
+                            .withResources(input.resources()));
         });
         return found.isPresent();
     }

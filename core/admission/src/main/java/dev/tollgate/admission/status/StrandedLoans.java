@@ -79,6 +79,9 @@ record StrandedLoans(Estate estate, List<LoanView> loans) {
         if (kbps > 0) {
             words.add(Problems.number(kbps / 1e6) + " Gbit/s");
         }
+        if (total(part, resource -> resource.kind() == Resource.Kind.NAMED) > 0) {
+            words.add("some named resources");
+        }
         if (total(part, Resource::isTenantQuota) > 0) {
             words.add("some quota");
         }

@@ -7,7 +7,9 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Ownership;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Quota;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Resource;
@@ -19,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +80,9 @@ final class Lines {
     /** It has offers of its own, so queries whose data cannot reach a site do not use up the offer to that site's line. */
     private final WaitingLine anySite;
 
+    /** Likewise for each named resource, by its name. */
+    private final Map<String, WaitingLine> anyStock = new HashMap<>();
+
     private final List<Watch> watches = new ArrayList<>();
     private final Set<Offer> offers = new LinkedHashSet<>();
     private final Set<Offer> paused = new LinkedHashSet<>();
@@ -110,10 +116,25 @@ final class Lines {
                 anySite.add(attempt, Math.max(leastMovable / 2, 2 * attempt.offeredElsewhere) + 1);
                 joined.add(anySite);
             }
+            leastAsked(attempt.query).forEach((name, least) -> {
+                WaitingLine line = anyStock.computeIfAbsent(name, first -> new WaitingLine(turns));
+                line.add(attempt, least / 2 + 1);
+                joined.add(line);
+            });
         }
         missing.forEach((state, amount) ->
                 withItsPools(state, attempt).forEach(each -> joined.add(join(attempt, each, amount))));
         return joined;
+    }
+
+    /** By name, the thousandths that the query's smallest input asks for. Any site may come to have that much. */
+    private static Map<String, Long> leastAsked(Query query) {
+        Map<String, Long> least = new TreeMap<>();
+        for (Input input : query.inputs()) {
+            input.resources()
+                    .forEach((name, amount) -> least.merge(name, NamedResources.thousandthsAsked(amount), Math::min));
+        }
+        return least;
     }
 
     /** Other routes may make up the rest, so half of what is missing is worth a plan. */
@@ -173,14 +194,22 @@ final class Lines {
         long unreserved = state.unreserved();
         if (free > watch.free || unreserved > watch.unreserved) {
             boolean wanted = watch.toOwnLine != null && open(watch.toOwnLine);
-            if (state.resource().kind() == Resource.Kind.COMPUTE
-                    && (wanted || free > 2 * watch.free || unreserved > 2 * watch.unreserved)) {
-                watch.toAnySite = watch.toAnySite == null ? new Offer(anySite, state) : watch.toAnySite;
+            WaitingLine anywhere = lineOfAnySite(state);
+            if (anywhere != null && (wanted || free > 2 * watch.free || unreserved > 2 * watch.unreserved)) {
+                watch.toAnySite = watch.toAnySite == null ? new Offer(anywhere, state) : watch.toAnySite;
                 open(watch.toAnySite);
             }
         }
         watch.free = free;
         watch.unreserved = unreserved;
+    }
+
+    private @Nullable WaitingLine lineOfAnySite(ResourceState state) {
+        Resource resource = state.resource();
+        if (resource.kind() == Resource.Kind.NAMED) {
+            return anyStock.get(NamedResources.nameIn(resource.name()));
+        }
+        return resource.kind() == Resource.Kind.COMPUTE ? anySite : null;
     }
 
     private boolean open(Offer offer) {

@@ -88,7 +88,10 @@ final class Blockers {
         List<Weighed> found = new ArrayList<>();
         for (Flow.Part part : parts) {
             Column column = part.column();
-            for (int entry = 0; entry <= column.routeLinks; entry++) {
+            for (int entry = 0; entry < column.reserved; entry++) {
+                if (entry > column.routeLinks && !column.isAtSite(entry)) {
+                    continue;
+                }
                 int resource = column.resources[entry];
                 double overflowShare = 1 - room.free(resource) / Math.max(1, tally.amount(resource));
                 long needed = Math.round(overflowShare * part.share() * demand.commodities[column.input].kbps());

@@ -4,12 +4,16 @@ package dev.tollgate.placement.flow;
 final class Column {
     final int input;
     final int site;
-    /** The route's links, the site's compute, the output's links, and last the budget if there is one. */
+    /** The route's links, the site's compute, the output's links, the site's named resources, and last the budget if there is one. */
     final int[] resources;
 
     final double[] amounts;
     final int routeLinks;
     final int resultLinks;
+
+    /** How many of the entries a placement reserves, which is all but the budget. */
+    final int reserved;
+
     final double usd;
 
     /** The share of the input that runs this way, and how fast that changes in the step that is being taken. */
@@ -23,10 +27,18 @@ final class Column {
         input = commodity.input();
         routeLinks = route.length;
         resultLinks = resultRoute.length;
-        resources = new int[routeLinks + 1 + resultLinks + (demand.hasBudget() ? 1 : 0)];
+        double[] named = commodity.named();
+        reserved = routeLinks + 1 + resultLinks + NamedAmounts.countAsked(named);
+        resources = new int[reserved + (demand.hasBudget() ? 1 : 0)];
         amounts = new double[resources.length];
         resources[routeLinks] = network.compute[site];
         amounts[routeLinks] = commodity.millicores();
+        for (int kind = 0, entry = routeLinks + 1 + resultLinks; kind < named.length; kind++) {
+            if (named[kind] > 0) {
+                resources[entry] = network.named[site][kind];
+                amounts[entry++] = named[kind];
+            }
+        }
         usd = demand.gbPerKbps
                 * (carry(network, route, 0, commodity.kbps())
                         + carry(network, resultRoute, routeLinks + 1, commodity.outputKbps()));
@@ -34,6 +46,11 @@ final class Column {
             resources[resources.length - 1] = network.budget;
             amounts[resources.length - 1] = usd * demand.budgetPartsPerUsd;
         }
+    }
+
+    /** Whether the entry is the site's compute or one of its named resources. */
+    boolean isAtSite(int entry) {
+        return entry == routeLinks || (entry > routeLinks + resultLinks && entry < reserved);
     }
 
     private double carry(FlowNetwork network, int[] links, int offset, double kbps) {

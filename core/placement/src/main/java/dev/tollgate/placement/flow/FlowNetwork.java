@@ -4,7 +4,11 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
 import dev.tollgate.placement.AvailableCapacity;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /** The estate's graph in flat arrays, without the links that carry nothing. */
@@ -21,6 +25,15 @@ final class FlowNetwork {
     final double[] usdPerGb;
     final double dearestUsdPerGb;
     final int[] compute;
+
+    /** By site, and in the order of the estate's named resources: the site's stock, or {@link Estate#NONE}. */
+    final int[][] named;
+
+    /** By resource: its place among the estate's named resources, or {@link Estate#NONE} if it is no stock of one. */
+    final int[] kindOf;
+
+    private final Map<String, BitSet> sitesWith = new HashMap<>();
+
     final String[] siteNames;
     final Site.State[] states;
 
@@ -46,6 +59,9 @@ final class FlowNetwork {
         linksFrom = new int[sites][];
         linksInto = new int[sites][];
         compute = new int[sites];
+        named = new int[sites][estate.namedResources().size()];
+        kindOf = new int[budget];
+        Arrays.fill(kindOf, Estate.NONE);
         siteNames = new String[sites];
         states = new Site.State[sites];
         IntStream.range(0, sites).forEach(this::describe);
@@ -54,6 +70,12 @@ final class FlowNetwork {
 
     boolean takesWork(int site, AvailableCapacity room) {
         return states[site] == Site.State.ACTIVE || (states[site] == Site.State.DRAINING && room.drainsAreOver());
+    }
+
+    /** Those that have, or have had, some of a named resource. The caller must not change it. */
+    BitSet sitesWith(String name) {
+        BitSet found = sitesWith.get(name);
+        return found != null ? found : new BitSet();
     }
 
     boolean isLink(int resource) {
@@ -87,6 +109,14 @@ final class FlowNetwork {
         compute[site] = estate.compute(site);
         siteNames[site] = estate.site(site).name();
         states[site] = estate.site(site).state();
+        for (int kind = 0; kind < named[site].length; kind++) {
+            String name = estate.namedResources().get(kind);
+            named[site][kind] = estate.named(site, name);
+            if (named[site][kind] != Estate.NONE) {
+                kindOf[named[site][kind]] = kind;
+                sitesWith.computeIfAbsent(name, first -> new BitSet()).set(site);
+            }
+        }
     }
 
     private int[] links(IntStream resources) {

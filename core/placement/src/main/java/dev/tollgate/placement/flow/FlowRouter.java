@@ -14,6 +14,13 @@ final class FlowRouter {
     static final int NOWHERE = -1;
     private static final int[] NO_LINKS = {};
 
+    /** For which load a price counts the rise of a curve: for none, for the task alone, or for it on top of the present one. */
+    private enum Bend {
+        NONE,
+        ALONE,
+        ON_TOP
+    }
+
     private final FlowNetwork network;
     private final ResourceCosts market;
     private final Effort effort;
@@ -60,7 +67,12 @@ final class FlowRouter {
             if (task.mayRunAt(site) && market.takesWork(site)) {
                 Curve compute = market.curve(network.compute[site]);
                 double bend = favorRoom ? compute.bend(compute.load + task.millicores()) : 0;
-                double price = priceAt(task, site, bend, bound);
+                double price = plusNamed(
+                        priceAt(task, site, bend, bound),
+                        task.named(),
+                        site,
+                        favorRoom ? Bend.ON_TOP : Bend.NONE,
+                        bound);
                 if (price < bound) {
                     bound = price;
                     best = site;
@@ -73,7 +85,7 @@ final class FlowRouter {
     /** Whether the task's inputs can get to the site, and its outputs away. If so, their routes are known. */
     boolean canRunAt(FlowTask task, int site) {
         refreshTrees(task, true);
-        return site != NOWHERE && priceAt(task, site, 0, POSITIVE_INFINITY) < POSITIVE_INFINITY;
+        return site != NOWHERE && task.mayRunAt(site) && priceAt(task, site, 0, POSITIVE_INFINITY) < POSITIVE_INFINITY;
     }
 
     /** For each site, a lower bound on the price of a whole task there. It is exact where it is under the bound. */
@@ -94,7 +106,16 @@ final class FlowRouter {
         for (int rank = 0; rank < near; rank++) {
             int site = lead.nearest(rank);
             prices[site] = task.mayRunAt(site) && market.takesWork(site)
-                    ? priceAt(task, site, market.curve(network.compute[site]).bend(task.millicores()), bound)
+                    ? plusNamed(
+                            priceAt(
+                                    task,
+                                    site,
+                                    market.curve(network.compute[site]).bend(task.millicores()),
+                                    bound),
+                            task.named(),
+                            site,
+                            Bend.ALONE,
+                            bound)
                     : POSITIVE_INFINITY;
         }
         effort.spend(prices.length + 10L * near);
@@ -106,6 +127,7 @@ final class FlowRouter {
         PathTree tree = fromCopies.get(commodity.input());
         tree.refresh(commodity.copies(), commodity.allowed(), 0);
         double price = commodity.millicores() * market.curve(network.compute[site]).price;
+        price = plusNamed(price, commodity.named(), site, Bend.NONE, bound);
         price = plusRoute(price, tree, commodity.kbps(), site, bound);
         return commodity.outputKbps() > 0 ? plusRoute(price, toResult, commodity.outputKbps(), site, bound) : price;
     }
@@ -143,6 +165,18 @@ final class FlowRouter {
             price = plusRoute(price, fromCopies.get(member.input()), member.kbps(), site, bound);
         }
         return task.outputKbps() > 0 ? plusRoute(price, toResult, task.outputKbps(), site, bound) : price;
+    }
+
+    /** The site's named resources are looked up only while it could still be under the bound. */
+    private double plusNamed(double price, double[] named, int site, Bend bend, double bound) {
+        for (int kind = 0; kind < named.length && price < bound; kind++) {
+            if (named[kind] > 0) {
+                Curve curve = market.curve(network.named[site][kind]);
+                price += named[kind] * curve.price;
+                price += bend == Bend.NONE ? 0 : curve.bend(named[kind] + (bend == Bend.ON_TOP ? curve.load : 0));
+            }
+        }
+        return price;
     }
 
     private static double plusRoute(double price, PathTree tree, double kbps, int site, double bound) {

@@ -37,7 +37,7 @@ final class FlowTotals {
 
     void add(Column column, double share) {
         usd += share * column.usd;
-        for (int entry = 0; entry <= column.routeLinks + column.resultLinks; entry++) {
+        for (int entry = 0; entry < column.reserved; entry++) {
             if (column.amounts[entry] > 0) {
                 add(column.resources[entry], share * column.amounts[entry]);
             }
@@ -48,7 +48,7 @@ final class FlowTotals {
     double addAndPrice(Column column, double share, Costs costs, AvailableCapacity room) {
         usd += share * column.usd;
         double change = costs.usdWeight() * share * column.usd;
-        for (int entry = 0; entry <= column.routeLinks + column.resultLinks; entry++) {
+        for (int entry = 0; entry < column.reserved; entry++) {
             int resource = column.resources[entry];
             if (column.amounts[entry] > 0) {
                 double before = amounts[resource];

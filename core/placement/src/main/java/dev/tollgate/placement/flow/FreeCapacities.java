@@ -1,6 +1,7 @@
 package dev.tollgate.placement.flow;
 
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
 import dev.tollgate.placement.AvailableCapacity;
@@ -33,10 +34,13 @@ public final class FreeCapacities {
 
     private static long builtCapacity(Estate estate, int index) {
         Resource resource = estate.resource(index);
-        Site site = resource.kind() == Resource.Kind.COMPUTE ? estate.site(resource.from()) : null;
-        return site != null && site.state() == Site.State.DRAINING && estate.compute(resource.from()) == index
-                ? 1000L * site.servers() * site.coresPerServer()
-                : resource.capacity();
+        boolean atSite = resource.kind() == Resource.Kind.COMPUTE || resource.kind() == Resource.Kind.NAMED;
+        Site site = atSite ? estate.site(resource.from()) : null;
+        if (site == null || site.state() != Site.State.DRAINING || !estate.isOpen(index)) {
+            return resource.capacity();
+        }
+        String name = NamedResources.nameIn(resource.name());
+        return name == null ? 1000L * site.servers() * site.coresPerServer() : site.thousandthsOf(name);
     }
 
     /** Nothing runs, and what can be reached is healthy. */

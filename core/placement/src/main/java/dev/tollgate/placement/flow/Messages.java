@@ -1,10 +1,13 @@
 package dev.tollgate.placement.flow;
 
 import dev.tollgate.model.Decision.Blocker;
+import dev.tollgate.model.NamedResources;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** What a rejection tells a person: what stood in the way, and what would help. */
@@ -38,9 +41,13 @@ final class Messages {
     }
 
     String tooLarge(List<Blocker> blockers) {
+        String name = blockers.isEmpty()
+                ? null
+                : NamedResources.nameIn(blockers.get(0).resource());
         return "The query would not fit even on an idle estate. "
                 + shortfall(blockers, " in all")
-                + "Ask for fewer cores or a longer duration_s, or let the work use more sites.";
+                + (name == null ? "Ask for fewer cores or a longer duration_s" : "Ask for less " + name)
+                + ", or let the work use more sites.";
     }
 
     String noRoute(FlowDemand demand) {
@@ -50,8 +57,21 @@ final class Messages {
                         + "] is at a retired site or outside its allowed_sites. Name a copy that may be read.";
             }
         }
+        for (FlowTask task : demand.tasks) {
+            Set<String> names = new TreeSet<>();
+            for (Commodity member : task.members()) {
+                names.addAll(
+                        demand.query.inputs().get(member.input()).resources().keySet());
+            }
+            if (!names.isEmpty() && task.sites() != null && task.sites().isEmpty()) {
+                return "No site at which inputs[" + task.members()[0].input() + "] may run has "
+                        + String.join(" and ", names)
+                        + ". Check its resources, allowed_sites, group, and compute_sites.";
+            }
+        }
         return "No site that takes work is linked to the inputs and to result_site within the query's limits. "
-                + "Check allowed_sites, compute_sites, the groups and single_site.";
+                + "Check " + (NamedResources.areAskedBy(demand.query) ? "the inputs' resources, " : "")
+                + "allowed_sites, compute_sites, the groups and single_site.";
     }
 
     String unreachable(List<Blocker> blockers) {
@@ -81,11 +101,13 @@ final class Messages {
     private String amount(Blocker blocker, long amount, MathContext rounding) {
         boolean link = isLink(blocker);
         BigDecimal number = BigDecimal.valueOf(amount, link ? 6 : 3).round(rounding);
-        return number.stripTrailingZeros().toPlainString() + (link ? " Gbit/s" : " cores");
+        return number.stripTrailingZeros().toPlainString()
+                + (link ? " Gbit/s" : NamedResources.nameIn(blocker.resource()) == null ? " cores" : "");
     }
 
     private String subject(Blocker blocker) {
-        return (isLink(blocker) ? "The link " : "The site ") + blocker.resource();
+        String kind = NamedResources.nameIn(blocker.resource()) == null ? "The site " : "The resource ";
+        return (isLink(blocker) ? "The link " : kind) + blocker.resource();
     }
 
     private boolean isLink(Blocker blocker) {

@@ -23,6 +23,7 @@ final class ResourceCosts {
     private Costs costs = Bill.UNWEIGHTED;
     private double totalKbps;
     private double totalMillicores;
+    private double[] totalNamed = NamedAmounts.NONE;
     private double billPerKbps;
     private double budgetPerKbps;
     private double penalty;
@@ -47,6 +48,7 @@ final class ResourceCosts {
         this.penalty = penalty;
         totalKbps = demand.totalKbps;
         totalMillicores = demand.totalMillicores;
+        totalNamed = demand.totalNamed;
         billPerKbps = costs.usdWeight() * demand.gbPerKbps;
         budgetPerKbps = demand.budgetPartsPerUsd * demand.gbPerKbps;
         dearestCost = 0;
@@ -124,10 +126,14 @@ final class ResourceCosts {
 
     /** Puts the whole of an input on the resources of a column. */
     void load(Column column) {
+        load(column, 1);
+    }
+
+    void load(Column column, double share) {
         for (int entry = 0; entry < column.resources.length; entry++) {
             Curve curve = curve(column.resources[entry]);
             noteLoaded(curve);
-            curve.load += column.amounts[entry];
+            curve.load += share * column.amounts[entry];
             while (curve.load > curve.end(curve.segment)) {
                 curve.segment++;
             }
@@ -200,7 +206,9 @@ final class ResourceCosts {
             double flatPrice = billPerKbps * network.usdPerGb[resource] + COST_OF_A_HOP / Math.max(totalKbps, 1);
             curve.open((double) room.free(resource), (double) capacity, (double) headroom, totalKbps, flatPrice);
         } else {
-            curve.open((double) room.free(resource), (double) capacity, (double) headroom, totalMillicores, 0);
+            int kind = network.kindOf[resource];
+            double demand = kind < 0 ? totalMillicores : totalNamed[kind];
+            curve.open((double) room.free(resource), (double) capacity, (double) headroom, demand, 0);
         }
     }
 }

@@ -114,6 +114,10 @@ final class SiteSearch {
     }
 
     private double leastCostOfOverflow() {
-        return market.penalty() * (LEAST_OVERFLOW + 1e-7 * (demand.totalKbps + demand.totalMillicores));
+        double named = 0;
+        for (double amount : demand.totalNamed) {
+            named += amount;
+        }
+        return market.penalty() * (LEAST_OVERFLOW + 1e-7 * (demand.totalKbps + demand.totalMillicores + named));
     }
 }

@@ -68,7 +68,9 @@ final class Slivers {
     }
 
     private double leastShare(Flow.Part part) {
-        return Math.min(LEAST_SHARE, LEAST_MILLICORES / demand.commodities[part.column().input].millicores());
+        Commodity input = demand.commodities[part.column().input];
+        // A part of whole units can only be merged.
+        return input.steps() > 0 ? 0 : Math.min(LEAST_SHARE, LEAST_MILLICORES / input.millicores());
     }
 
     /** Gives the whole of a part to the one that takes it most cheaply, if that costs no more than the limit. */

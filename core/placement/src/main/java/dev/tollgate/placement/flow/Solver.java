@@ -25,6 +25,14 @@ final class Solver {
     }
 
     SolverOutcome solve(FlowDemand demand, AvailableCapacity room, Costs costs) {
+        SolverOutcome outcome = inAnyShares(demand, room, costs);
+        return demand.hasSteps
+                ? new WholeUnits(network, market, router, room, costs)
+                        .of(demand, outcome, other -> inAnyShares(other, room, costs))
+                : outcome;
+    }
+
+    private SolverOutcome inAnyShares(FlowDemand demand, AvailableCapacity room, Costs costs) {
         SolverOutcome outcome = cheapest(demand, room, costs);
         Flow nearest = outcome.nearest();
         if (nearest == null || nearest.fits() || outcome.impossible() || !effort.isSpent()) {

@@ -8,7 +8,8 @@ import java.util.function.ToDoubleFunction;
 
 /**
  * Gives each part of a split input whole millicores. Each site's amount is reserved rounded up, so a query would otherwise
- * take more of its tenant's quota than it asked for.
+ * take more of its tenant's quota than it asked for. An input that holds a whole resource keeps the shares that {@link
+ * WholeUnits} gave it.
  */
 final class WholeMillicores {
     private static final double NOISE = 1e-6;
@@ -37,7 +38,7 @@ final class WholeMillicores {
         parts.replaceAll(part -> {
             Commodity input = demand.commodities[part.column().input];
             long steps = commonDivisor(input);
-            double share = input.millicores() >= 1 && steps < FEWEST_STEPS
+            double share = input.steps() == 0 && input.millicores() >= 1 && steps < FEWEST_STEPS
                     ? Math.floor(part.share() * steps + NOISE) / steps
                     : part.share();
             cut[part.column().input] += part.share() - share;
@@ -82,7 +83,7 @@ final class WholeMillicores {
             Flow.Part part = parts.get(index);
             double steps = stepsOf.applyAsDouble(demand.commodities[part.column().input]);
             double whole = Math.floor(part.share() * steps + NOISE);
-            if (whole >= 1 && runsAtSeveralSites(flow, part)) {
+            if (whole >= 1 && demand.commodities[part.column().input].steps() == 0 && runsAtSeveralSites(flow, part)) {
                 cut[part.column().input] += part.share() - whole / steps;
                 parts.set(index, new Flow.Part(part.column(), whole / steps));
             }

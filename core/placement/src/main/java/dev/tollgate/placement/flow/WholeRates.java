@@ -27,7 +27,12 @@ record WholeRates(FlowNetwork network, FlowDemand demand, AvailableCapacity room
                 .add(part));
         tally.of(flow);
         List<Flow.Part> whole = new ArrayList<>();
-        byInputAndSite.values().forEach(parts -> whole.addAll(parts.size() == 1 ? parts : atOneSite(parts)));
+        byInputAndSite
+                .values()
+                .forEach(parts -> whole.addAll(
+                        parts.size() == 1 || demand.commodities[parts.get(0).column().input].steps() > 0
+                                ? parts
+                                : atOneSite(parts)));
         return tally.of(whole).fits(demand, room) ? whole : flow;
     }
 

@@ -27,8 +27,15 @@ record CapacityFilter(
         long mostQuotas,
         long limit,
         long cursor) {
-    private static final Map<String, Resource.Kind> KINDS =
-            Map.of("site", Resource.Kind.COMPUTE, "link", Resource.Kind.LINK, "quota", Resource.Kind.QUOTA);
+    private static final Map<String, Resource.Kind> KINDS = Map.of(
+            "site",
+            Resource.Kind.COMPUTE,
+            "link",
+            Resource.Kind.LINK,
+            "resource",
+            Resource.Kind.NAMED,
+            "quota",
+            Resource.Kind.QUOTA);
 
     /** @param next the next page's cursor, or null if there is none */
     record Page(@JsonUnwrapped CapacityView view, @Nullable String next) {}
@@ -42,7 +49,7 @@ record CapacityFilter(
     static CapacityFilter of(HttpExchange exchange) {
         String kind = exchange.text("kind");
         if (kind != null && !KINDS.containsKey(kind)) {
-            throw new InvalidInputException("kind", "is none of site, link and quota. Give one of them.");
+            throw new InvalidInputException("kind", "is none of site, link, resource and quota. Give one of them.");
         }
         return new CapacityFilter(
                 kind == null ? null : KINDS.get(kind),

@@ -39,13 +39,13 @@ public final class ClusterRouter {
     private static final Answer LEVEL_UNCHECKED = new Answer.Unavailable(
             "The query has a field that needs every node to run this release, and the topology cannot be read.");
     private static final Answer SITE_UNCHECKED = new Answer.Unavailable(
-            "The request names a site that this node does not know, and the topology cannot be read.");
+            "The request names a site or resource that this node does not know, and the topology cannot be read.");
 
     private static final Answer NONE_LEFT = new Answer.Gone("No other cell is left that is not fenced.");
     private static final Answer SILENT = new Answer.Unavailable("A cell did not answer in time.");
     private static final Answer CELL_BEHIND =
             new Answer.Unavailable("The query names a site that its cell has not heard of yet.");
-    private static final Pattern SITE_FIELD = Pattern.compile(".*(sites|result_site)(\\[\\d+])?");
+    private static final Pattern SITE_FIELD = Pattern.compile(".*((sites|result_site)(\\[\\d+])?|\\.resources\\..+)");
 
     private final Switchboard switchboard;
     private final KnownConfig known;
@@ -152,6 +152,7 @@ public final class ClusterRouter {
         var unused = refreshBy(deadline).thenAccept(refreshed -> {
             try {
                 estate().checkSites(query);
+                estate().checkResources(query);
                 later(deadline, askAgain, () -> done.accept(CELL_BEHIND));
             } catch (InvalidInputException unknown) {
                 done.accept(refreshed instanceof Answer.Synced ? refusal : SITE_UNCHECKED);

@@ -62,13 +62,18 @@ final class ExactPlacement {
         room = situation.room();
         bill = solver.makeConstraint(0, query.maxUsd() == null ? MPSolver.infinity() : query.maxUsd());
         outputsAt = balances();
-        outputGb = query.inputs().stream().mapToDouble(Input::outputGb).sum();
+        outputGb = query.inputs().stream()
+                .filter(input -> unitsOf(input, estate) == 0)
+                .mapToDouble(Input::outputGb)
+                .sum();
     }
 
     /** Each resource's cost is drawn with that many straight segments. */
     static Result solve(Situation situation, Costs costs, int segments) {
         Query query = situation.query();
-        boolean linear = !query.singleSite() && query.inputs().stream().allMatch(Input::splittable);
+        boolean linear = !query.singleSite()
+                && query.inputs().stream()
+                        .allMatch(input -> input.splittable() && unitsOf(input, situation.estate()) == 0);
         MPSolver solver = MPSolver.createSolver(linear ? "GLOP" : "SCIP");
         try {
             solver.suppressOutput();
@@ -81,7 +86,7 @@ final class ExactPlacement {
     private Result solve(int segments) {
         IntStream.range(0, query.inputs().size()).forEach(this::addInput);
         if (outputGb > 0) {
-            addOutputs();
+            addOutputs(outputsAt, outputGb, 0);
         }
         loads.keySet().stream().sorted().forEach(resource -> addCost(resource, segments));
         long start = CpuTime.nanos();
@@ -98,6 +103,10 @@ final class ExactPlacement {
         Input input = query.inputs().get(index);
         MPConstraint[] balances = balances();
         MPConstraint whole = solver.makeConstraint(1, 1);
+        MPConstraint[] ownOutput = unitsOf(input, estate) > 0 && input.outputGb() > 0 ? balances() : outputsAt;
+        if (ownOutput != outputsAt) {
+            addOutputs(ownOutput, input.outputGb(), unitsOf(input, estate));
+        }
         for (int site = 0; site < estate.siteCount(); site++) {
             if (!isOpen(site, input.allowedSites())) {
                 continue;
@@ -109,20 +118,48 @@ final class ExactPlacement {
                 MPVariable share = share(index, site);
                 whole.setCoefficient(share, 1);
                 balances[site].setCoefficient(share, -1);
-                add(outputsAt[site], share, outputGb == 0 ? 0 : input.outputGb() / outputGb);
+                if (unitsOf(input, estate) > 0 && input.outputGb() > 0) {
+                    add(ownOutput[site], share, 1);
+                } else {
+                    add(outputsAt[site], share, outputGb == 0 ? 0 : input.outputGb() / outputGb);
+                }
                 use(estate.compute(site), share, input.cores() * 1000);
+                for (Map.Entry<String, Double> asked : input.resources().entrySet()) {
+                    int stock = estate.named(site, asked.getKey());
+                    if (stock == Estate.NONE) {
+                        share.setUb(0);
+                    } else {
+                        use(stock, share, Math.ceil(asked.getValue() * 1000));
+                    }
+                }
+                keepWhole(share, unitsOf(input, estate));
             }
         }
-        addLinks(balances, input.gb(), input.allowedSites());
+        addLinks(balances, input.gb(), input.allowedSites(), unitsOf(input, estate));
     }
 
-    /** All outputs go to one site, so they are one commodity. */
-    private void addOutputs() {
+    /** The number of its whole units, of which each part holds a whole number. The cases have one whole resource at most. */
+    private static long unitsOf(Input input, Estate estate) {
+        return estate.topology().wholeResources().stream()
+                .mapToLong(name -> Math.round(input.resources().getOrDefault(name, 0.0)))
+                .sum();
+    }
+
+    private void keepWhole(MPVariable share, long units) {
+        if (units > 0) {
+            MPConstraint row = solver.makeConstraint(0, 0);
+            row.setCoefficient(share, (double) units);
+            row.setCoefficient(solver.makeIntVar(0, (double) units, ""), -1);
+        }
+    }
+
+    /** All outputs go to one site, so they are one commodity, but for those that travel in whole units. */
+    private void addOutputs(MPConstraint[] balances, double gb, long units) {
         int site = estate.siteIndex(String.valueOf(query.resultSite()));
         if (isOpen(site, null)) {
-            outputsAt[site].setCoefficient(solver.makeNumVar(0, 1, ""), -1);
+            balances[site].setCoefficient(solver.makeNumVar(0, 1, ""), -1);
         }
-        addLinks(outputsAt, outputGb, null);
+        addLinks(balances, gb, null, units);
     }
 
     /** Inputs that must run together share their variables, so each one's row makes the others choose alike. */
@@ -142,7 +179,7 @@ final class ExactPlacement {
         return choice;
     }
 
-    private void addLinks(MPConstraint[] balances, double gb, @Nullable List<String> allowed) {
+    private void addLinks(MPConstraint[] balances, double gb, @Nullable List<String> allowed, long units) {
         for (int index = 0; index < estate.resourceCount(); index++) {
             Resource link = estate.resource(index);
             if (link.kind() == Resource.Kind.LINK
@@ -151,6 +188,7 @@ final class ExactPlacement {
                     && isOpen(link.from(), allowed)
                     && isOpen(link.to(), allowed)) {
                 MPVariable share = solver.makeNumVar(0, 1, "");
+                keepWhole(share, units);
                 balances[link.from()].setCoefficient(share, -1);
                 balances[link.to()].setCoefficient(share, 1);
                 bill.setCoefficient(share, gb * link.usdPerGb());

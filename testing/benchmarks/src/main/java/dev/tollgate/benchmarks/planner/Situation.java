@@ -13,8 +13,10 @@ import java.util.Map;
 record Situation(Estate estate, Query query, EstateSnapshot room) {
     double costOf(Placement placement, Costs costs) {
         double cost = costs.usdWeight() * placement.usd();
-        for (Map<String, Long> amounts :
-                List.of(placement.reserved().millicores(), placement.reserved().kbps())) {
+        for (Map<String, Long> amounts : List.of(
+                placement.reserved().millicores(),
+                placement.reserved().kbps(),
+                placement.reserved().thousandths())) {
             for (Map.Entry<String, Long> amount : amounts.entrySet()) {
                 cost += costs.cost(estate.resourceIndex(amount.getKey()), (double) amount.getValue());
             }
@@ -26,11 +28,9 @@ record Situation(Estate estate, Query query, EstateSnapshot room) {
     Situation onIdleEstate() {
         Topology now = estate.topology();
         List<Site> sites = now.sites().stream()
-                .map(site -> site.state() == Site.State.DRAINING
-                        ? new Site(site.name(), site.region(), site.servers(), site.coresPerServer())
-                        : site)
+                .map(site -> site.state() == Site.State.DRAINING ? site.withState(Site.State.ACTIVE) : site)
                 .toList();
-        Estate open = Estate.of(new Topology(sites, now.links()));
+        Estate open = Estate.of(now.withSites(sites));
         return new Situation(open, query, EstateSnapshot.idle(open));
     }
 }

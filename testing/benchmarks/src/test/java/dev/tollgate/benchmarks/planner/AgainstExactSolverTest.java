@@ -168,14 +168,17 @@ class AgainstExactSolverTest {
         return ExactPlacement.solve(situation, new Bill(0), 1).fits();
     }
 
-    private static Verdict plan(Situation situation, Tariff tariff, double value) {
+    static Verdict plan(Situation situation, Tariff tariff, double value) {
         return new FlowPlanner(situation.estate(), tariff).plan(situation.query(), value, situation.room());
     }
 
-    private static List<String> faults(Situation situation, Placement placement) {
+    static List<String> faults(Situation situation, Placement placement) {
         Estate estate = situation.estate();
         List<String> faults = new ArrayList<>(PlacementRules.faults(estate, situation.query(), placement));
-        Stream.of(placement.reserved().millicores(), placement.reserved().kbps())
+        Stream.of(
+                        placement.reserved().millicores(),
+                        placement.reserved().kbps(),
+                        placement.reserved().thousandths())
                 .flatMap(amounts -> amounts.entrySet().stream())
                 .filter(amount -> amount.getValue() > situation.room().free(estate.resourceIndex(amount.getKey())))
                 .forEach(amount -> faults.add(amount.getKey() + " is over what is free"));

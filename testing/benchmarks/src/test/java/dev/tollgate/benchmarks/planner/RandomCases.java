@@ -4,12 +4,15 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Small, tight and awkward cases: every field of a query, and every way in which a resource can be out of use. */
@@ -34,6 +37,50 @@ final class RandomCases {
 
     static Situation extreme(long seed) {
         return new RandomCases(seed, 1e8).situation();
+    }
+
+    /** With memory and scratch space, and with whole GPUs if so asked. Some sites lack one. */
+    static Situation withResources(long seed, boolean gpus, double stretch) {
+        RandomCases cases = new RandomCases(seed, stretch);
+        Topology plain = cases.topology();
+        Estate estate = Estate.of(plain.withSites(plain.sites().stream()
+                        .map(site -> site.withResources(cases.stock(site.name().equals("s0"))))
+                        .toList())
+                .withWholeResources(List.of("gpus")));
+        Query query = cases.query();
+        query = query.withInputs(query.inputs().stream()
+                .map(input -> input.withResources(cases.asked(gpus)))
+                .toList());
+        EstateSnapshot room = cases.room(estate);
+        for (int resource = 0; resource < estate.resourceCount(); resource++) {
+            room.reach()[resource] |= estate.resource(resource).kind() == Resource.Kind.NAMED;
+            if (estate.resource(resource).name().endsWith("/gpus") && room.capacity(resource) > 0) {
+                room.fill(resource, Math.rint(room.used(resource) / 1e3) * 1e3 / (double) room.capacity(resource));
+            }
+        }
+        return new Situation(estate, query, room);
+    }
+
+    private Map<String, Double> stock(boolean namesAll) {
+        Map<String, Double> stock = new TreeMap<>(Map.of(
+                "memory_gb",
+                rarelyZero(400, 2500),
+                "scratch_tb",
+                rarelyZero(4, 40),
+                "gpus",
+                Math.rint(rarelyZero(4, 32))));
+        stock.keySet().removeIf(name -> !namesAll && chance(0.1));
+        return stock;
+    }
+
+    private Map<String, Double> asked(boolean gpus) {
+        return Map.of(
+                "memory_gb",
+                chance(0.8) ? between(20, 1200) : 0,
+                "scratch_tb",
+                chance(0.4) ? between(0.1, 10) : 0,
+                "gpus",
+                gpus && chance(0.4) ? Math.rint(between(1, 16)) : 0);
     }
 
     private Situation situation() {

@@ -29,14 +29,15 @@ final class RandomQueries {
     static Query smaller(Query query, double part) {
         return query.withInputs(query.inputs().stream()
                 .map(input -> new Input(
-                        input.name(),
-                        input.sites(),
-                        input.gb() * part,
-                        input.cores() * part,
-                        input.outputGb() * part,
-                        input.splittable(),
-                        input.group(),
-                        input.allowedSites()))
+                                input.name(),
+                                input.sites(),
+                                input.gb() * part,
+                                input.cores() * part,
+                                input.outputGb() * part,
+                                input.splittable(),
+                                input.group(),
+                                input.allowedSites())
+                        .withResources(RandomResources.partOf(input.resources(), part)))
                 .toList());
     }
 
@@ -53,7 +54,8 @@ final class RandomQueries {
                 .leaseS(dice.chance(0.03) ? dice.between(61, LONGEST_LEASE_S) : dice.between(1, 6))
                 .computeSites(dice.chance(0.3) ? dice.some(sites, 2) : null)
                 .singleSite(dice.chance(0.1))
-                .inputs(Stream.generate(() -> input(hot, sites, durationS))
+                .inputs(Stream.generate(
+                                () -> input(hot, sites, durationS).withResources(RandomResources.asked(dice, estate)))
                         .limit(dice.between(1, 3))
                         .toList())
                 .build();

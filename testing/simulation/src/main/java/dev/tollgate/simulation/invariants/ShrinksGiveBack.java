@@ -55,7 +55,8 @@ public final class ShrinksGiveBack implements Invariant {
 
     private static boolean exceeds(Placement one, Placement other) {
         return exceeds(one.reserved().millicores(), other.reserved().millicores())
-                || exceeds(one.reserved().kbps(), other.reserved().kbps());
+                || exceeds(one.reserved().kbps(), other.reserved().kbps())
+                || exceeds(one.reserved().thousandths(), other.reserved().thousandths());
     }
 
     private static boolean exceeds(Map<String, Long> one, Map<String, Long> other) {

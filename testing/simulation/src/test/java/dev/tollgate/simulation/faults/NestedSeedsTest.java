@@ -4,12 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
-import dev.tollgate.ledger.Snapshot;
-import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimitBuilder;
-import dev.tollgate.model.Topology;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.HoldersFit;
 import dev.tollgate.simulation.invariants.NeverOverbooked;
@@ -72,48 +69,12 @@ class NestedSeedsTest {
     }
 
     private static void assertCaught(Class<?> checker, UnaryOperator<TenantLimitBuilder> forget) {
-        Tampering bug = new Tampering() {
-            @Override
-            public Snapshot restored(Snapshot right) {
-                Snapshot.TopologySection was = right.topology();
-                return new Snapshot(
-                        right.log(),
-                        new Snapshot.TopologySection(
-                                edited(was.charter(), forget),
-                                was.cell(),
-                                was.capacityInForce(),
-                                was.fencedAtMs(),
-                                was.fencedOnMs(),
-                                was.custody(),
-                                was.raises()),
-                        right.queries(),
-                        right.loans(),
-                        right.clockMs(),
-                        right.leases(),
-                        right.replaced());
-            }
-        };
+        Tampering bug = PlantedBugs.inRestoredTopology(was -> was.withTenants(was.tenants().stream()
+                .map(tenant -> forget.apply(tenant.toBuilder()).build())
+                .toList()));
         assertThat(LongStream.range(0, 500)
                         .anyMatch(seed -> PlantedBugsTest.catches(
                                 new Simulation(RandomNesting.FIRST_SEED + seed, 0), checker, bug)))
                 .isTrue();
-    }
-
-    private static ClusterConfig edited(ClusterConfig config, UnaryOperator<TenantLimitBuilder> edit) {
-        Topology was = config.topology();
-        Topology wrong = new Topology(
-                was.sites(),
-                was.links(),
-                was.tenants().stream()
-                        .map(tenant -> edit.apply(tenant.toBuilder()).build())
-                        .toList());
-        return new ClusterConfig(
-                config.version(),
-                wrong,
-                config.cells(),
-                config.resources(),
-                config.featureLevel(),
-                config.ownership(),
-                config.clusterId());
     }
 }

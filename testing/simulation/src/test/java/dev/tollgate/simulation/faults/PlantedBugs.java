@@ -225,4 +225,40 @@ final class PlantedBugs {
             return entry;
         });
     }
+
+    /** A restarted ledger has another topology under the same version. */
+    static Tampering inRestoredTopology(UnaryOperator<Topology> bug) {
+        return new Tampering() {
+            @Override
+            public Snapshot restored(Snapshot right) {
+                Snapshot.TopologySection was = right.topology();
+                return new Snapshot(
+                        right.log(),
+                        new Snapshot.TopologySection(
+                                edited(was.charter(), bug),
+                                was.cell(),
+                                was.capacityInForce(),
+                                was.fencedAtMs(),
+                                was.fencedOnMs(),
+                                was.custody(),
+                                was.raises()),
+                        right.queries(),
+                        right.loans(),
+                        right.clockMs(),
+                        right.leases(),
+                        right.replaced());
+            }
+        };
+    }
+
+    private static ClusterConfig edited(ClusterConfig config, UnaryOperator<Topology> edit) {
+        return new ClusterConfig(
+                config.version(),
+                edit.apply(config.topology()),
+                config.cells(),
+                config.resources(),
+                config.featureLevel(),
+                config.ownership(),
+                config.clusterId());
+    }
 }

@@ -118,7 +118,7 @@ public final class Copying {
             double gbps = Math.max(0, link.gbps() - gbps(gbPerDay));
             links.add(new Link(link.a(), link.b(), gbps, link.usdPerGb(), link.usdPerGbBack(), link.rttMs()));
         }
-        return new Topology(topology.sites(), links, topology.tenants(), topology.admissionUsd());
+        return topology.withLinks(links);
     }
 
     /** The catalog with one more copy, or a copy of another length, fed by the cheapest route. */

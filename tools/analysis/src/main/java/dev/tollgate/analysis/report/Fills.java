@@ -17,11 +17,15 @@ final class Fills {
     /** A query whose floor is under 1. */
     private static final class Paced {
         final Needs needs;
+        final Needs named;
+        final double admittedS;
         double speed;
         double sinceS;
         int slowedBy = Estate.NONE;
 
-        Paced(Needs needs, double sinceS) {
+        Paced(Needs needs, Needs named, double sinceS) {
+            this.named = named;
+            admittedS = sinceS;
             this.needs = needs;
             this.sinceS = sinceS;
         }
@@ -46,9 +50,10 @@ final class Fills {
     void admitted(TraceLine line, Placement placement, double atS) {
         Needs needs = new Needs(placement.needs(line.query()), estate);
         if (placement.floor() < 1) {
-            paced.put(line.query().id(), new Paced(needs, atS));
+            paced.put(line.query().id(), new Paced(needs, Needs.named(placement, estate), atS));
             return;
         }
+        addToMeans(Needs.named(placement, estate), 1, atS, atS + line.runsS());
         addAtFullSpeed(needs, 1, atS, atS + line.runsS());
     }
 
@@ -57,6 +62,7 @@ final class Fills {
         if (replaced.placement().floor() == 1) {
             Needs needs = new Needs(replaced.placement().needs(replaced.line().query()), estate);
             addAtFullSpeed(needs, -1, atS, replaced.untilS());
+            addToMeans(Needs.named(replaced.placement(), estate), -1, atS, replaced.untilS());
         }
     }
 
@@ -83,6 +89,7 @@ final class Fills {
             return null;
         }
         setSpeed(run, 0, atS);
+        addToMeans(run.named, 1, run.admittedS, atS);
         return run.slowedBy == Estate.NONE ? null : estate.resource(run.slowedBy);
     }
 

@@ -3,6 +3,7 @@ package dev.tollgate.analysis.report;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Quota;
 import dev.tollgate.model.Tenant;
@@ -107,10 +108,16 @@ final class Loads {
                 levels.forEach(level -> each.accept(load(held, Guarantees.ownPool(site, level.name())), millicores));
             }
         });
+        placement.reserved().thousandths().forEach((stock, amount) -> each.accept(load(wanted, stock), amount));
         Placement.Reserved needs = placement.needs(line.query());
         for (TenantLimit level : levels) {
             each.accept(load(wanted, Quota.CORES.resourceName(level.name())), sum(needs.millicores()));
             each.accept(load(wanted, Quota.BANDWIDTH.resourceName(level.name())), sum(needs.kbps()));
+            for (String name : level.maxResources().keySet()) {
+                each.accept(
+                        load(wanted, NamedResources.quotaName(name, level.name())),
+                        NamedResources.thousandthsAsked(line.query(), name));
+            }
             if (level.maxRunning() != null) {
                 each.accept(load(wanted, Quota.RUNNING.resourceName(level.name())), 1);
             }

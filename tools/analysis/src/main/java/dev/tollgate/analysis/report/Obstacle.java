@@ -77,6 +77,10 @@ record Obstacle(
         CORE_QUOTA(1e3),
         BANDWIDTH_QUOTA(1e6),
         RUNNING_QUOTA(1),
+        /** A site's stock of a named resource, under a name such as {@code fra/memory_gb}. */
+        RESOURCE(1e3),
+        /** Under a name such as {@code ml/gpus}. */
+        RESOURCE_QUOTA(1e3),
         DAILY_BUDGET(1e6),
         MONTHLY_BUDGET(1e6),
         BILL_CAP(1),

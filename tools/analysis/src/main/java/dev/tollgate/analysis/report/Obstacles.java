@@ -7,6 +7,7 @@ import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Quota;
@@ -224,6 +225,9 @@ final class Obstacles {
     }
 
     private static Kind kind(Resource resource) {
+        if (NamedResources.nameIn(resource.name()) != null) {
+            return resource.kind() == Resource.Kind.NAMED ? Kind.RESOURCE : Kind.RESOURCE_QUOTA;
+        }
         if (resource.kind() != Resource.Kind.QUOTA) {
             return resource.kind() == Resource.Kind.LINK ? Kind.LINK : Kind.SITE;
         }
@@ -238,9 +242,11 @@ final class Obstacles {
     }
 
     private String name(Resource resource) {
+        String named = NamedResources.nameIn(resource.name());
         return switch (resource.kind()) {
-            case COMPUTE -> resource.name();
-            case QUOTA -> resource.name().substring(resource.name().indexOf(':') + 1);
+            case COMPUTE, NAMED -> resource.name();
+            case QUOTA ->
+                resource.name().substring(resource.name().indexOf(':') + 1) + (named == null ? "" : "/" + named);
             case LINK ->
                 estate.site(Math.min(resource.from(), resource.to())).name()
                         + Obstacle.BOTH_WAYS

@@ -81,6 +81,7 @@ record Remedy(String description, UnaryOperator<ReportScenario> edit) {
         return switch (obstacle.kind()) {
             case SITE, GUARANTEES -> largerSite(estate.site(estate.siteIndex(obstacle.name())), size);
             case LINK -> fasterLink(obstacle, to);
+            case RESOURCE, RESOURCE_QUOTA -> moreOfAResource(obstacle, Math.ceil(to));
             case CORE_QUOTA -> higherLimit(obstacle, "max_cores", to);
             case BANDWIDTH_QUOTA -> higherLimit(obstacle, "max_gbps", to);
             case RUNNING_QUOTA -> higherLimit(obstacle, "max_running", Math.ceil(to));
@@ -96,6 +97,20 @@ record Remedy(String description, UnaryOperator<ReportScenario> edit) {
         return new Remedy(
                 "Enlarge the site " + site.name() + span(site.servers(), servers) + " servers",
                 now -> now.withServers(site.name(), servers));
+    }
+
+    private static Remedy moreOfAResource(Obstacle obstacle, double to) {
+        int slash = obstacle.name().lastIndexOf('/');
+        String holder = obstacle.name().substring(0, slash);
+        String name = obstacle.name().substring(slash + 1);
+        String span = span(obstacle.capacity(), to);
+        return obstacle.kind() == Obstacle.Kind.RESOURCE
+                ? new Remedy(
+                        "Raise the " + name + " of the site " + holder + span,
+                        now -> now.withResource(holder, name, to))
+                : new Remedy(
+                        "Raise the max_resources." + name + " of " + tenant(holder) + span,
+                        now -> now.withLimit(holder, "max_resources." + name, to));
     }
 
     private static Remedy fasterLink(Obstacle link, double gbps) {

@@ -20,7 +20,9 @@ import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replay.ReplaySummary;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -44,8 +46,9 @@ public record ReportScenario(
         double leastWaitS,
         @Nullable Double deadline) {
     private static final String GUARANTEED = "guaranteed_cores";
+    private static final String RESOURCES = "max_resources";
     private static final List<String> SHARED_BY_OTHERS =
-            List.of("max_cores", "max_gbps", "max_running", "max_daily_usd", "max_monthly_usd", GUARANTEED);
+            List.of("max_cores", "max_gbps", "max_running", "max_daily_usd", "max_monthly_usd", RESOURCES, GUARANTEED);
 
     public static ReportScenario of(Topology topology, ReplayOptions options) {
         return new ReportScenario(topology, options, null, null, null, 0, null);
@@ -93,9 +96,22 @@ public record ReportScenario(
         List<Site> sites = edited(
                 topology.sites(),
                 site -> site.name().equals(name),
-                site -> new Site(name, site.region(), servers, site.coresPerServer(), site.state()),
+                site -> new Site(name, site.region(), servers, site.coresPerServer(), site.state(), site.resources()),
                 "There is no site '" + name + "'.");
-        return withTopology(new Topology(sites, topology.links(), topology.tenants(), topology.admissionUsd()));
+        return withTopology(topology.withSites(sites));
+    }
+
+    /** Sets a site's total of a named resource. */
+    public ReportScenario withResource(String name, String resource, double amount) {
+        return withTopology(topology.withSites(edited(
+                topology.sites(),
+                site -> site.name().equals(name),
+                site -> {
+                    Map<String, Double> resources = new TreeMap<>(site.resources());
+                    resources.put(resource, amount);
+                    return site.withResources(resources);
+                },
+                "There is no site '" + name + "'.")));
     }
 
     public ReportScenario withGbps(String a, String b, double gbps) {
@@ -104,11 +120,17 @@ public record ReportScenario(
                 link -> !a.equals(b) && Set.of(link.a(), link.b()).equals(Set.of(a, b)),
                 link -> new Link(link.a(), link.b(), gbps, link.usdPerGb(), link.usdPerGbBack(), link.rttMs()),
                 "No link joins '" + a + "' and '" + b + "'.");
-        return withTopology(new Topology(topology.sites(), links, topology.tenants(), topology.admissionUsd()));
+        return withTopology(topology.withLinks(links));
     }
 
     /** Sets one field of a tenant's limits, by its name in the topology. */
     public ReportScenario withLimit(String tenant, String field, double value) {
+        if (field.startsWith(RESOURCES + ".")) {
+            return withLimits(
+                    tenant,
+                    RESOURCES,
+                    limits -> limits.withObjectProperty(RESOURCES).put(field.substring(RESOURCES.length() + 1), value));
+        }
         return withLimits(tenant, field, limits -> {
             // A count such as max_running must be written without a point.
             if (value == (long) value) {
@@ -207,7 +229,7 @@ public record ReportScenario(
         }
         edit.accept(fields.put("name", tenant));
         limits.set(place, Json.parse(Json.bytes(fields), TenantLimit.class));
-        return withTopology(new Topology(topology.sites(), topology.links(), limits, topology.admissionUsd()));
+        return withTopology(topology.withTenants(limits));
     }
 
     /** A tenant that gets an entry of its own keeps the rules of {@code *}, but cannot take its part of what they share. */

@@ -78,6 +78,8 @@ const KINDS = {
   LINK: ["link", gbps],
   CORE_QUOTA: ["quota of cores of", cores],
   BANDWIDTH_QUOTA: ["quota of bandwidth of", gbps],
+  RESOURCE: ["resource", number],
+  RESOURCE_QUOTA: ["quota", number],
   RUNNING_QUOTA: ["quota of running queries of", (amount) => `${number(amount)} at once`],
   DAILY_BUDGET: ["daily budget of", dollars],
   MONTHLY_BUDGET: ["monthly budget of", dollars],
