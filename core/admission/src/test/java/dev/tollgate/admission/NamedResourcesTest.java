@@ -114,9 +114,13 @@ class NamedResourcesTest {
                 .finishWithinS(finishWithinS)
                 .maxWaitS(0.5)
                 .build();
-        cell.submit(0, paced.apply(at("batch", "a", "memory_gb", 70)), LONG_S);
-        cell.submit(2, paced.apply(at("next", "a", "memory_gb", 40)), LONG_S);
-        cell.submit(2, at("urgent", "a", "memory_gb", 40), LONG_S);
+        // A tenant gets a floor under 1 only once enough of its queries have ended in time.
+        for (int run = 0; run < 8; run++) {
+            cell.submit(0, Query.of("known" + run, 1, List.of(Input.of(List.of("c"), 0, 1))), 1);
+        }
+        cell.submit(2, paced.apply(at("batch", "a", "memory_gb", 70)), LONG_S);
+        cell.submit(3, paced.apply(at("next", "a", "memory_gb", 40)), LONG_S);
+        cell.submit(3, at("urgent", "a", "memory_gb", 40), LONG_S);
         cell.runUntil(6);
 
         assertThat(placement("batch").floor()).isLessThan(1);
