@@ -15,7 +15,6 @@ import dev.tollgate.spare.sites.SpareMessage.Claim;
 import dev.tollgate.spare.sites.SpareMessage.Claims;
 import dev.tollgate.spare.sites.SpareMessage.Offers;
 import dev.tollgate.spare.sites.SpareMessage.Rigid;
-import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +50,6 @@ class NeedlessStopsTest {
     }
 
     @Test
-    @KnownBug("NEW791")
     void rigidWorkOutlastsARejectedQueryThatWouldHaveNeededItsCores() {
         assertThat(speedsBesideARejectedQuery(60)).containsOnly(1.0);
     }
@@ -62,7 +60,6 @@ class NeedlessStopsTest {
     }
 
     @Test
-    @KnownBug("NEW792")
     void rigidWorkOutlastsTwoCellsReservationsThatFitBesideItInTurn() {
         assertThat(speedsBesideTwoCellsInTurn(40)).containsOnly(1.0);
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * WAITING -- its turn comes, and it fits --> GRANTED -- all its sites have granted it --> RUNNING
- *    ^------------------- it is stopped, or another site refuses it ------------------------+
+ *    ^------------------- it is stopped, or its node gives it up ---------------------------+
  * </pre>
  */
 public final class RigidJob<Q> {
@@ -49,6 +49,11 @@ public final class RigidJob<Q> {
 
     public boolean isRunning() {
         return state == State.RUNNING;
+    }
+
+    /** Its holder may have been told to start, so only the node that tells it can give the grant up. */
+    public boolean isGranted() {
+        return state == State.GRANTED;
     }
 
     /** A resource at which it is not its turn to start, or null if there is none. */

@@ -22,6 +22,7 @@ public final class RigidJobs<Q> {
     /** The one that has run longest is first. */
     private final Map<RigidJob<Q>, Long> needs = new LinkedHashMap<>();
 
+    private LongSupplier roomToKeep;
     private long granted;
     private long running;
 
@@ -29,14 +30,25 @@ public final class RigidJobs<Q> {
         this.tree = tree;
         this.idleGuarantees = idleGuarantees;
         this.room = room;
+        roomToKeep = room;
+    }
+
+    /** What is granted is kept while it fits in this, which leaves out the reservations that may never be made. */
+    public void keepWithin(LongSupplier lenient) {
+        roomToKeep = lenient;
+    }
+
+    /** What is granted or runs, if that does not fit beside all that may be reserved. Otherwise 0. */
+    public long inDoubt() {
+        return granted > room.getAsLong() ? granted : 0;
     }
 
     /** Stops jobs until the rest fit, and returns them. Those within their own tenant's guarantee go last. Apart from that, a job is never stopped to save a less valuable one. */
     public List<RigidJob<Q>> stopExcess() {
-        long left = room.getAsLong();
-        if (granted <= left) {
+        if (mayKeep(granted)) {
             return List.of();
         }
+        long left = Math.max(room.getAsLong(), roomToKeep.getAsLong());
         List<RigidJob<Q>> stopped = new ArrayList<>();
         for (List<RigidJob<Q>> equals : inOrderOfKeeping()) {
             List<RigidJob<Q>> victims = victims(equals, left);
@@ -87,12 +99,12 @@ public final class RigidJobs<Q> {
     }
 
     boolean canRun(long need) {
-        return running + need <= room.getAsLong();
+        return mayKeep(running + need);
     }
 
     /** Withdraws the grants that a running job has overtaken, so that they cannot stop it. */
     void withdrawGrants() {
-        if (granted > room.getAsLong()) {
+        if (!mayKeep(granted)) {
             needs.keySet().stream().filter(job -> !job.isRunning()).toList().forEach(RigidJob::stop);
         }
     }
@@ -126,6 +138,10 @@ public final class RigidJobs<Q> {
             }
         }
         return sum(single) <= sum(leftOver) ? single : leftOver;
+    }
+
+    private boolean mayKeep(long amount) {
+        return amount <= room.getAsLong() || amount <= roomToKeep.getAsLong();
     }
 
     private void count(RigidJob<Q> job, long amount) {

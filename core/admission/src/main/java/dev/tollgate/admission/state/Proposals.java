@@ -44,6 +44,9 @@ public final class Proposals {
     private final Outbox outbox;
     private final Deque<Listener> listeners = new ArrayDeque<>();
     private final Deque<Unsent> unsent = new ArrayDeque<>();
+    /** When each batch that is under way was sent. */
+    private final Deque<Long> sentAt = new ArrayDeque<>();
+
     private long lastSeq;
     private long lastAppliedSeq;
     private long lastSentAt = Timeline.LONG_AGO;
@@ -102,6 +105,11 @@ public final class Proposals {
         return listeners.size() > MAX_UNAPPLIED;
     }
 
+    /** How long the oldest batch that is under way has been, or 0. */
+    public long lag() {
+        return sentAt.isEmpty() ? 0 : time.now() - sentAt.element();
+    }
+
     /** Names the next batch, for {@link #hasApplied}. */
     public long nextSeq() {
         return lastSeq + 1;
@@ -134,12 +142,14 @@ public final class Proposals {
                 weight += unsent.element().weight;
                 entries.add(unsent.remove().entry);
             }
+            sentAt.add(time.now());
             outbox.propose(new Batch(epoch, ++lastSeq, wallMs, entries));
         }
     }
 
     public void applied(Applied applied) {
         lastAppliedSeq++;
+        sentAt.poll();
         applied.outcomes().forEach(outcome -> listeners.remove().applied(outcome));
     }
 

@@ -13,6 +13,8 @@ import dev.tollgate.spare.sites.SpareMessage.Heartbeat;
 import dev.tollgate.spare.sites.SpareMessage.Offer;
 import dev.tollgate.spare.sites.SpareMessage.Offers;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -24,20 +26,27 @@ import org.jspecify.annotations.Nullable;
  * answers. All that it knows is sent again within a second, so a restart loses nothing.
  */
 public final class SiteSpare {
+    private static final long DOUBT_STEP = 100_000;
+    private static final int DOUBT_STEPS = (int) (SpareTimes.LONGEST_DOUBT / DOUBT_STEP);
+
     private final String site;
     private final AgentDuty duty;
     private final SiteReservations reservations = new SiteReservations();
     private final SiteShares shares;
+    /** By resource, as of the last review: what has been held for each number of {@link #DOUBT_STEP}s. */
+    private final Map<String, long[]> heldAges = new HashMap<>();
+
     private OptionalLong healthyMillicores = OptionalLong.empty();
     private TenantTree tenants = TenantTree.EMPTY;
     private boolean inTouch;
+    private long reviewedAt = LONG_AGO;
     private long nextHeartbeatAt = LONG_AGO;
 
     /** {@code mostShares} bounds its memory. A claim has one share of each resource that it needs here. */
     public SiteSpare(String agent, String site, int mostShares) {
         this.site = site;
         duty = new AgentDuty(agent);
-        shares = new SiteShares(mostShares, this::setRoom);
+        shares = new SiteShares(mostShares, new Rooms());
     }
 
     /** The names of the site's other agents. */
@@ -128,15 +137,48 @@ public final class SiteSpare {
 
     private void review(long now) {
         inTouch = duty.inTouch(now);
+        reviewedAt = now;
+        heldAges.clear();
         shares.reviewRoom();
     }
 
-    private void setRoom(String resource, Spare<String> spare) {
-        long capacity = reservations.capacities().getOrDefault(resource, 0L);
-        spare.setTenants(tenants);
-        spare.setIdleGuarantees(resource.equals(site) ? reservations.idleGuarantees() : Map.of());
-        spare.setRoom(
-                resource.equals(site) ? Math.min(capacity, healthyMillicores.orElse(0)) : capacity,
-                reservations.reserved(resource, inTouch));
+    /**
+     * Rigid work that may not fit is not stopped at once. Its offers end as early as if it had been stopped when the doubt
+     * began, so the bound on taking spare back holds even if the site never hears more.
+     */
+    private final class Rooms implements SiteShares.Rooms {
+        @Override
+        public void review(String resource, Spare<String> spare) {
+            spare.setTenants(tenants);
+            spare.setIdleGuarantees(resource.equals(site) ? reservations.idleGuarantees() : Map.of());
+            spare.setRoom(capacity(resource), reservations.reserved(resource, inTouch));
+            spare.rigid()
+                    .keepWithin(() ->
+                            capacity(resource) - Math.max(reservations.made(resource), held(resource)[DOUBT_STEPS]));
+        }
+
+        @Override
+        public long doubt(String resource, long granted, long now) {
+            long[] held = held(resource);
+            int steps = 0;
+            while (steps < DOUBT_STEPS && granted > capacity(resource) - held[steps]) {
+                steps++;
+            }
+            return now - reviewedAt + steps * DOUBT_STEP;
+        }
+
+        private long[] held(String resource) {
+            return heldAges.computeIfAbsent(resource, absent -> {
+                long[] held = new long[DOUBT_STEPS + 1];
+                Arrays.setAll(
+                        held, steps -> reservations.heldSince(resource, reviewedAt - steps * DOUBT_STEP, inTouch));
+                return held;
+            });
+        }
+
+        private long capacity(String resource) {
+            long capacity = reservations.capacities().getOrDefault(resource, 0L);
+            return resource.equals(site) ? Math.min(capacity, healthyMillicores.orElse(0)) : capacity;
+        }
     }
 }

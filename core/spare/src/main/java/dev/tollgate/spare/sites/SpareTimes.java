@@ -14,6 +14,9 @@ public final class SpareTimes {
     /** From when its claim was sent. The rest of {@link #TAKE_BACK} is for a reservation's news to reach the agent. */
     static final long OFFER_LIFE = 2_500_000;
 
+    /** Rigid work runs on for so long beside what may have been reserved. The rest of an offer's life is for renewing it. */
+    static final long LONGEST_DOUBT = 1_000_000;
+
     /** Between a node's claims at a site, and at most between an agent's heartbeats. */
     static final long ROUND = 250_000;
 

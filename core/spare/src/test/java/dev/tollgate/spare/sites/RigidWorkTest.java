@@ -18,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RigidWorkTest {
     private static final Map<String, Long> ALL_OF_A = Map.of("a", CORES);
@@ -169,5 +170,102 @@ class RigidWorkTest {
         world.run(4 * SECOND, stillRuns);
         world.agents.remove("a2");
         world.run(4 * SECOND, stillRuns);
+    }
+
+    @Test
+    void aGrantThatItsHolderMayHaveHeardIsNotGivenToABetterRank() {
+        world.holdRigid("first", "x", 2, 1, ALL_OF_A);
+        world.run(SpareTimes.TICK);
+        world.holdRigid("better", "y", 1, 1, ALL_OF_A);
+        world.agents.values().forEach(agent -> agent.hear(claimOf("better", 1), world.now));
+        world.agents.values().forEach(agent -> agent.hear(claimOf("first", 2), world.now));
+        world.run(SpareTimes.TICK);
+
+        world.run(
+                4 * SECOND,
+                () -> assertThat(List.of(world.speed("first"), world.speed("better")))
+                        .containsExactly(1.0, 0.0));
+    }
+
+    @Test
+    void aBookingSlowsOtherWorkAndStartsNoJobButStopsNoneUntilItIsMade() {
+        world.holdRigid("job", "x", 1, 1, Map.of("a", 55_000L));
+        world.hold("slows", "y", 2, 0, ALL_OF_A);
+        world.run(SECOND);
+        book(60_000);
+        world.run(SECOND);
+        world.holdRigid("next", "y", 1, 1, Map.of("a", 10_000L));
+
+        world.run(10 * SECOND, () -> assertThat(world.speed("job")).isEqualTo(1));
+        assertThat(world.speed("slows") + world.speed("next")).isZero();
+
+        world.unmade.clear();
+        world.run(SECOND + SECOND / 4);
+        assertThat(world.lastAnswer("job").stop()).isEqualTo(Speed.Stop.reclaimed("a"));
+    }
+
+    /** The booking may have been made the moment after its report, and no stop may reach the holder. */
+    @ParameterizedTest
+    @ValueSource(longs = {0, 300_000, 600_000, 900_000, 1_200_000})
+    void aBookingWhoseOutcomeIsNeverHeardEndsTheGrantInTime(long cutOffAfter) {
+        world.holdRigid("job", "x", 1, 1, Map.of("a", 55_000L));
+        world.run(SECOND);
+        book(60_000);
+        world.run(SECOND / 4);
+        world.leaderless.add("borrower");
+        world.run(cutOffAfter);
+        world.cut("x", "a1", "a2");
+
+        world.run(SpareTimes.OFFER_LIFE + SpareTimes.TICK - cutOffAfter);
+        assertThat(world.speed("job")).isZero();
+    }
+
+    @Test
+    void aLeaderThatDoesNotHearItsLogCannotVouchThatABookingIsUnmade() {
+        world.holdRigid("job", "x", 1, 1, Map.of("a", 55_000L));
+        world.run(SECOND);
+        book(60_000);
+
+        world.run(SpareTimes.TAKE_BACK, () -> world.lag += SpareTimes.TICK);
+        assertThat(world.speed("job")).isZero();
+    }
+
+    @Test
+    void twoCellsStopAJobOnlyWithReservationsThatLastTogether() {
+        world.holdRigid("job", "x", 1, 1, Map.of("a", 55_000L));
+        world.run(SECOND);
+        for (int turn = 0; turn < 20; turn++) {
+            world.reservedBy.values().forEach(cell -> cell.put("a", 40_000L));
+            world.run(SECOND / 2, () -> assertThat(world.speed("job")).isEqualTo(1));
+            world.reservedBy.get(turn % 2 == 0 ? "owner" : "borrower").clear();
+            world.run(SECOND / 4, () -> assertThat(world.speed("job")).isEqualTo(1));
+        }
+
+        world.reservedBy.values().forEach(cell -> cell.put("a", 40_000L));
+        world.run(SpareTimes.OFFER_LIFE);
+        assertThat(world.lastAnswer("job").stop()).isEqualTo(Speed.Stop.reclaimed("a"));
+    }
+
+    @Test
+    void aSilentCellsIdleLoanStopsNothing() {
+        world.holdRigid("job", "x", 1, 1, Map.of("a", 55_000L));
+        world.run(SECOND);
+        world.leaderless.add("borrower");
+        world.supposed.put("a", 60_000L);
+
+        world.run(20 * SECOND, () -> assertThat(world.speed("job")).isEqualTo(1));
+    }
+
+    private void book(long millicores) {
+        world.reservedBy.get("borrower").put("a", millicores);
+        world.unmade.put("a", millicores);
+    }
+
+    private Claims claimOf(String id, double rank) {
+        return new Claims(
+                world.now,
+                List.of(new Claim(id, "t", rank, 0, ALL_OF_A, 1, false, new Rigid(1, false))),
+                List.of(),
+                List.of());
     }
 }

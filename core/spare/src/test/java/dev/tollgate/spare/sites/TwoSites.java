@@ -35,6 +35,13 @@ final class TwoSites {
     final Map<String, SpeedDesk> desks = new TreeMap<>();
     final Map<String, Map<String, Long>> reservedBy = Map.of("owner", new HashMap<>(), "borrower", new HashMap<>());
     final Map<String, Long> idleGuarantees = new HashMap<>();
+    /** What the owner supposes that the borrower uses, in place of that. */
+    final Map<String, Long> supposed = new HashMap<>();
+
+    /** The part of each cell's figure that is only booked. */
+    final Map<String, Long> unmade = new HashMap<>();
+
+    long lag;
     String tenant = "t";
     final Set<String> leaderless = new HashSet<>();
     final Set<String> paused = new HashSet<>();
@@ -162,10 +169,17 @@ final class TwoSites {
         CellReservations.Owner owner = new CellReservations.Owner(
                 CELLS.size(),
                 Map.of(site, CORES, "a>b", 100L),
-                Map.copyOf(reservedBy.get("borrower")),
-                Map.copyOf(idleGuarantees));
+                supposed.isEmpty() ? Map.copyOf(reservedBy.get("borrower")) : Map.copyOf(supposed),
+                Map.copyOf(idleGuarantees),
+                Map.copyOf(supposed));
         CellReservations report = new CellReservations(
-                CELLS.indexOf(cell), 1, now, Map.copyOf(reservedBy.get(cell)), cell.equals("owner") ? owner : null);
+                CELLS.indexOf(cell),
+                1,
+                now,
+                Map.copyOf(reservedBy.get(cell)),
+                cell.equals("owner") ? owner : null,
+                reservedBy.get(cell).isEmpty() ? Map.of() : Map.copyOf(unmade),
+                lag);
         if (!leaderless.contains(cell)) {
             send(cell, agent, () -> agents.get(agent).hear(report, now));
         }

@@ -4,10 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.FloorsAreKept;
+import dev.tollgate.spare.sites.CellReservations;
 import dev.tollgate.spare.sites.SpareMessage.Claim;
 import dev.tollgate.spare.sites.SpareMessage.Claims;
 import dev.tollgate.spare.sites.SpareMessage.Rigid;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +36,19 @@ class PreemptionSimulationTest {
     @Test
     void aSiteThatSlowsRigidWorkIsCaught() {
         assertCaught(FloorsAreKept.class, rigid -> null);
+    }
+
+    @Test
+    void aSiteThatCountsEachReservationTwiceIsCaught() {
+        Tampering bug = new SpareTampering() {
+            @Override
+            public CellReservations reported(CellReservations report) {
+                Map<String, Long> reserved = new TreeMap<>();
+                report.reserved().forEach((name, amount) -> reserved.put(name, 2 * amount));
+                return new CellReservations(report.cell(), report.epoch(), report.stamp(), reserved, report.asOwner());
+            }
+        };
+        assertCaught(NoNeedlessStops.class, bug);
     }
 
     private static boolean stopsTheLeastWork(long seed) {
@@ -63,6 +79,10 @@ class PreemptionSimulationTest {
                 return new Claims(all.sentAt(), changed, all.watched(), all.ended());
             }
         };
+        assertCaught(checker, bug);
+    }
+
+    private static void assertCaught(Class<?> checker, Tampering bug) {
         assertThat(LongStream.range(0, 100)
                         .anyMatch(seed -> PlantedBugsTest.catches(Simulation.preempting(seed), checker, bug)))
                 .isTrue();
