@@ -1,10 +1,10 @@
 package dev.tollgate.replica;
 
+import dev.tollgate.admission.SideWork;
 import dev.tollgate.replica.store.Threads;
 import java.util.List;
-import java.util.concurrent.Executor;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.Phaser;
-import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,61 +13,85 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Threads that plan for the leader's, about a millisecond at a time. Waking a thread can take much of that, so work is
- * claimed piece by piece, and the leader never waits for a helper that has not begun.
+ * claimed piece by piece, and a leader that joins in never waits for a helper that has not begun.
  */
 public final class PlannerPool {
+    /** Below this, waking helpers would only add to a query's wait. */
+    public static final double MOST_OWN_PLANNING = 0.1;
+
     private static final int MOST_HELPERS = 7;
 
-    private final int helpers;
-    private final Executor threads;
+    /** Fewer are not worth waking one more helper for. */
+    public static final int PIECES_PER_HELPER = 4;
 
-    /** The replica's other threads need some of the cores, though helpers work only in short spurts. */
-    public PlannerPool(int cores) {
+    private final int helpers;
+    private final Runnable onDone;
+    private final ThreadPoolExecutor threads;
+
+    /**
+     * The replica's other threads need some of the cores, though helpers work only in short spurts.
+     *
+     * @param onDone run by the thread that ends a job's last piece
+     */
+    public PlannerPool(int cores, Runnable onDone) {
+        this.onDone = onDone;
         helpers = Math.min(MOST_HELPERS, cores * 3 / 4 - 1);
+        int size = Math.max(1, helpers);
+        // Only calls for help with jobs that are over can fill the queue, and those are the oldest.
         threads = new ThreadPoolExecutor(
-                0,
-                Math.max(1, helpers),
+                size,
+                size,
                 10,
                 TimeUnit.SECONDS,
-                new SynchronousQueue<>(),
+                new ArrayBlockingQueue<>(2 * size * size),
                 Threads.named("planner"),
-                new ThreadPoolExecutor.DiscardPolicy());
+                new ThreadPoolExecutor.DiscardOldestPolicy());
+        threads.allowCoreThreadTimeOut(true);
+    }
+
+    /** As {@link dev.tollgate.admission.Outbox#mostOwnPlanning}. */
+    public double mostOwnPlanning() {
+        return helpers > 0 ? MOST_OWN_PLANNING : Double.POSITIVE_INFINITY;
     }
 
     /** As {@link dev.tollgate.admission.Outbox#beginSideBySide}. Finishing throws what a hand threw, once all are done. */
-    public Runnable begin(int pieces, List<IntConsumer> hands) {
-        Job job = new Job(pieces);
-        wake(job, hands.subList(1, Math.max(1, Math.min(helpers + 1, hands.size()))));
-        return () -> {
-            job.work(hands.get(0));
-            job.done.arriveAndAwaitAdvance();
-            if (job.fault != null) {
-                throw new IllegalStateException("A shared piece of work failed.", job.fault);
-            }
-        };
+    public SideWork begin(int pieces, List<IntConsumer> hands) {
+        int wanted = Math.min(helpers, 1 + pieces / PIECES_PER_HELPER);
+        List<IntConsumer> others = hands.subList(1, Math.max(1, Math.min(wanted + 1, hands.size())));
+        Job job = new Job(pieces, hands.get(0), !others.isEmpty());
+        wake(job, others);
+        return job;
     }
 
     /** A wake-up costs the waker as much as a plan, so the leader wakes one helper, which wakes the rest. */
     private void wake(Job job, List<IntConsumer> hands) {
         if (!hands.isEmpty()) {
             threads.execute(() -> {
-                hands.subList(1, hands.size()).forEach(hand -> threads.execute(() -> job.work(hand)));
+                if (job.isUnderWay()) {
+                    hands.subList(1, hands.size()).forEach(hand -> threads.execute(() -> job.work(hand)));
+                }
                 job.work(hands.get(0));
             });
         }
     }
 
-    private static final class Job {
+    private final class Job implements SideWork {
         /** The pieces and the caller arrive. It spins for a moment before it sleeps. */
-        final Phaser done;
+        private final Phaser done;
 
-        volatile @Nullable Throwable fault;
         private final AtomicInteger nextPiece = new AtomicInteger();
+        private final AtomicInteger unfinished;
         private final int pieces;
+        private final IntConsumer callersHand;
+        private final boolean helped;
+        private volatile @Nullable Throwable fault;
 
-        Job(int pieces) {
-            done = new Phaser(pieces + 1);
+        Job(int pieces, IntConsumer callersHand, boolean helped) {
             this.pieces = pieces;
+            this.callersHand = callersHand;
+            this.helped = helped;
+            done = new Phaser(pieces + 1);
+            unfinished = new AtomicInteger(pieces);
         }
 
         void work(IntConsumer hand) {
@@ -78,6 +102,23 @@ public final class PlannerPool {
                     fault = thrown;
                 }
                 done.arrive();
+                if (unfinished.decrementAndGet() == 0) {
+                    onDone.run();
+                }
+            }
+        }
+
+        @Override
+        public boolean isUnderWay() {
+            return helped && unfinished.get() > 0;
+        }
+
+        @Override
+        public void finish() {
+            work(callersHand);
+            done.arriveAndAwaitAdvance();
+            if (fault != null) {
+                throw new IllegalStateException("A shared piece of work failed.", fault);
             }
         }
     }

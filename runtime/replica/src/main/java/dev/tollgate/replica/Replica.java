@@ -7,6 +7,7 @@ import dev.tollgate.admission.LeaseMemory;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.SideWork;
 import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.ArchiveMark;
@@ -390,7 +391,7 @@ public final class Replica implements AutoCloseable {
     /** Joins the leader to the log and the network. */
     private final class Wiring implements Outbox, Consensus.Listener {
         private final PlannerPool planners =
-                new PlannerPool(Runtime.getRuntime().availableProcessors());
+                new PlannerPool(Runtime.getRuntime().availableProcessors(), () -> leaderThread.wake());
         private final Network network;
 
         Wiring(Network network) {
@@ -501,8 +502,13 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
-        public Runnable beginSideBySide(int pieces, List<IntConsumer> hands) {
+        public SideWork beginSideBySide(int pieces, List<IntConsumer> hands) {
             return planners.begin(pieces, hands);
+        }
+
+        @Override
+        public double mostOwnPlanning() {
+            return planners.mostOwnPlanning();
         }
 
         @Override

@@ -3,9 +3,11 @@ package dev.tollgate.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 
+import dev.tollgate.admission.SideWork;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Phaser;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
@@ -30,9 +32,9 @@ class PlannerPoolTest {
     void eachPieceIsDoneOnceByTheReturnAndNoHandIsUsedTwiceAtOnce() {
         List<IntConsumer> hands = Stream.generate(this::hand).limit(3).toList();
         int jobs = 0;
-        for (PlannerPool planners : List.of(new PlannerPool(8), new PlannerPool(1))) {
+        for (PlannerPool planners : List.of(new PlannerPool(8, () -> {}), new PlannerPool(1, () -> {}))) {
             for (int job = 0; job < 2000; job++) {
-                planners.begin(runs.length, hands).run();
+                planners.begin(runs.length, hands).finish();
                 assertThat(runs).containsOnly(++jobs);
             }
         }
@@ -49,9 +51,31 @@ class PlannerPoolTest {
             assertThat(Thread.currentThread()).isSameAs(caller);
         };
         assertThatIllegalStateException()
-                .isThrownBy(() -> new PlannerPool(4)
+                .isThrownBy(() -> new PlannerPool(4, () -> {})
                         .begin(2, Collections.nCopies(2, hand))
-                        .run());
+                        .finish());
         assertThat(finished).hasValue(2);
+    }
+
+    @Test
+    void helpersEndEveryJobWithoutTheCallerAndSaySo() throws InterruptedException {
+        List<IntConsumer> hands = Stream.generate(this::hand).limit(8).toList();
+        Semaphore ended = new Semaphore(0);
+        PlannerPool planners = new PlannerPool(8, ended::release);
+        for (int job = 1; job <= 2000; job++) {
+            SideWork work = planners.begin(runs.length, hands);
+            ended.acquire();
+            assertThat(work.isUnderWay()).isFalse();
+            assertThat(runs).containsOnly(job);
+            work.finish();
+        }
+    }
+
+    @Test
+    void withNoHelpersNothingIsUnderWay() {
+        assertThat(new PlannerPool(2, () -> {})
+                        .begin(1, List.of(hand(), hand()))
+                        .isUnderWay())
+                .isFalse();
     }
 }

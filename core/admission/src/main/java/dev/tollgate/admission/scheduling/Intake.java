@@ -122,6 +122,10 @@ public final class Intake {
         return size == 0;
     }
 
+    int size() {
+        return size;
+    }
+
     /** Takes a turn's worth, in fair order. Report each to {@link #planned} or {@link #putBack}. */
     List<Attempt> takeTurn(long length) {
         List<Attempt> due = new ArrayList<>();
@@ -251,7 +255,7 @@ public final class Intake {
         return lane;
     }
 
-    private static long estimate(Attempt attempt) {
+    static long estimate(Attempt attempt) {
         return TIME_PER_INPUT * attempt.inputs;
     }
 }

@@ -38,6 +38,7 @@ public final class PlanningTurns {
     private final WaitingRoom waitingRoom;
     private final Drafts drafts;
     private final TurnLength length;
+    private final PlanningLoad load;
     private final Consumer<Attempt> wake;
     private final BiConsumer<Attempt, @Nullable Plan> plan;
     private final TimeoutPolicy timeouts;
@@ -74,6 +75,7 @@ public final class PlanningTurns {
         time = context.time();
         drafts = new Drafts(context);
         length = new TurnLength(context.outbox());
+        load = new PlanningLoad(time, context.outbox());
     }
 
     public TurnLength length() {
@@ -82,37 +84,40 @@ public final class PlanningTurns {
 
     long nextDue() {
         if (!drafting.isEmpty()) {
-            return time.now();
+            return drafts.areUnderWay() ? Timeline.NEVER : time.now();
         }
         long waiters = waitingRoom.mayHaveNext() ? waitersRestUntil : Timeline.NEVER;
-        long due = context.proposals().backedUp() ? Timeline.NEVER : intake.isEmpty() ? waiters : time.now();
+        long due = context.proposals().backedUp() ? Timeline.NEVER : Math.min(waiters, arrivalsDue());
         return Math.max(due, plansFrom());
     }
 
     /**
      * One turn of planning: new queries in fair order, and then some that have waited. A crowd is only drafted in this
-     * turn, and is booked in the next.
+     * turn, and is booked in the first one after its drafts are ready. So are all new queries under a heavy load.
      */
     public void planSome() {
         if (time.now() < plansFrom()) {
             intake.putBack(takeDrafted());
             return;
         }
+        if (drafts.areUnderWay()) {
+            return;
+        }
         long before = context.outbox().stopwatch();
-        long turn = length.next();
         boolean wasDrafting = !drafting.isEmpty();
+        long turn = wasDrafting || hasArrivals() || intake.isEmpty() ? length.next() : Intake.TURN;
         if (wasDrafting) {
             List<Attempt> due = takeDrafted();
             List<Attempt> left = bookDrafts(due, true);
             planArrivals(left, left.size() < due.size(), before + turn);
         } else if (hasArrivals()) {
-            planArrivals(draftAhead(turn), false, before + turn);
+            takeArrivals(turn, false, before + turn);
         }
         if (drafting.isEmpty() && waitingRoom.mayHaveNext() && time.now() >= waitersRestUntil) {
             planWaiters();
         }
         if (wasDrafting && hasArrivals()) {
-            planArrivals(draftAhead(turn), true, before + turn);
+            takeArrivals(turn, true, before + turn);
         }
         if (context.outbox().stopwatch() - before > 2 * Intake.TURN) {
             slowTurnAt = time.now();
@@ -132,21 +137,39 @@ public final class PlanningTurns {
     }
 
     private boolean hasArrivals() {
-        return !intake.isEmpty() && !context.proposals().backedUp();
+        return arrivalsDue() <= time.now() && !context.proposals().backedUp();
     }
 
-    /** Takes the next turn's queries, and returns them unless they are being drafted. */
-    private List<Attempt> draftAhead(long turn) {
+    private long arrivalsDue() {
+        if (intake.isEmpty()) {
+            return Timeline.NEVER;
+        }
+        return intake.size() >= Drafts.FEWEST ? time.now() : Math.max(time.now(), load.nextRound());
+    }
+
+    /** Takes the next turn's queries, and plans those that it does not begin to draft. */
+    private void takeArrivals(long turn, boolean progressed, long turnEnds) {
         List<Attempt> due = intake.takeTurn(turn);
         due.removeIf(attempt -> attempt.is(DONE));
         if (due.size() >= CROWD) {
             due.sort(LEAST_BULKY);
         }
-        if (!drafts.begin(due, context.outbox().stopwatch() + turn)) {
-            return due;
+        boolean handsOver = load.handsOver();
+        if (handsOver && due.stream().anyMatch(Drafts::mayHoldRoom)) {
+            // No query behind one of these could be drafted.
+            List<Attempt> own = due.stream().filter(Drafts::mayHoldRoom).toList();
+            due.removeIf(Drafts::mayHoldRoom);
+            planArrivals(own, false, turnEnds);
         }
-        drafting = due;
-        return List.of();
+        long before = context.outbox().stopwatch();
+        int fewest = handsOver ? Math.max(1, Math.min(due.size(), Drafts.FEWEST)) : Drafts.FEWEST;
+        // Other threads hold up nothing else, so they may take longer.
+        if (drafts.begin(due, fewest, before + (handsOver ? 2 * turn : turn))) {
+            drafting = due;
+            load.began(handsOver ? context.outbox().stopwatch() - before : 0);
+        } else {
+            planArrivals(due, progressed, turnEnds);
+        }
     }
 
     private List<Attempt> takeDrafted() {
@@ -171,13 +194,21 @@ public final class PlanningTurns {
             Attempt attempt = left.get(place);
             plan.accept(attempt, null);
             attempt.planningTime = context.outbox().stopwatch() - before;
-            intake.planned(attempt, attempt.planningTime);
+            planned(attempt);
         }
     }
 
-    /** Returns those that had no draft, or whose draft has fallen. */
+    private void planned(Attempt attempt) {
+        attempt.fallenDrafts = 0;
+        intake.planned(attempt, attempt.planningTime);
+        load.planned(Math.max(attempt.planningTime, Intake.estimate(attempt)));
+    }
+
+    /** Returns those that had no draft, or whose draft has fallen, unless they can go into the next round. */
     private List<Attempt> bookDrafts(List<Attempt> drafted, boolean afterInputs) {
         List<Attempt> left = new ArrayList<>();
+        List<Attempt> again = new ArrayList<>();
+        boolean hasNextRound = afterInputs && load.handsOver();
         for (int place = 0; place < drafted.size(); place++) {
             Attempt attempt = drafted.get(place);
             if (attempt.is(DONE)) {
@@ -185,14 +216,18 @@ public final class PlanningTurns {
             }
             Plan standing = drafts.standing(place);
             Plan draft = standing != null ? standing : drafts.repriced(place);
-            if (draft == null || (afterInputs && mayBeOutdated(attempt, draft))) {
+            if (draft == null && hasNextRound && drafts.placed(place) && ++attempt.fallenDrafts < DRAFTING_ROUNDS) {
+                intake.planned(attempt, drafts.took(place) + Intake.estimate(attempt));
+                again.add(attempt);
+            } else if (draft == null || (afterInputs && mayBeOutdated(attempt, draft))) {
                 left.add(attempt);
             } else {
                 attempt.planningTime = drafts.took(place);
                 plan.accept(attempt, draft);
-                intake.planned(attempt, attempt.planningTime);
+                planned(attempt);
             }
         }
+        intake.putBack(again);
         return left;
     }
 

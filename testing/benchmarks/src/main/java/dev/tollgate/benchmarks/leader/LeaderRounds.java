@@ -6,6 +6,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.SideWork;
 import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.analysis.workload.Workload;
@@ -71,7 +72,7 @@ public final class LeaderRounds implements Outbox, Agent.Network {
                 .limit(50_000)
                 .map(line -> Workload.resized(line.query(), size))
                 .toList();
-        planners = new PlannerPool(cores);
+        planners = new PlannerPool(cores, () -> LockSupport.unpark(leading));
         ClusterConfig config = ClusterConfig.found(topology, CellLayout.of(topology, 1, 3));
         ledger = new Ledger(Snapshot.founding(config, 0), new MemoryHistory());
         Applied opening = requireNonNull(ledger.apply(Batch.opening(1, System.currentTimeMillis())));
@@ -179,8 +180,13 @@ public final class LeaderRounds implements Outbox, Agent.Network {
     }
 
     @Override
-    public Runnable beginSideBySide(int pieces, List<IntConsumer> hands) {
+    public SideWork beginSideBySide(int pieces, List<IntConsumer> hands) {
         return planners.begin(pieces, hands);
+    }
+
+    @Override
+    public double mostOwnPlanning() {
+        return planners.mostOwnPlanning();
     }
 
     @Override

@@ -63,7 +63,7 @@ public final class StandIn {
         cells.forEach(cell -> cell.tally.clear());
         ended("settling");
 
-        profiler("start,event=itimer,interval=2ms");
+        profiler("start,event=ctimer,interval=1ms");
         lockstep.runUntil(settings.until);
         profiler("stop,collapsed,file=" + settings.profile);
         ended("timing");

@@ -9,6 +9,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.SideWork;
 import dev.tollgate.admission.Tracer;
 import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.ledger.Applied;
@@ -243,8 +244,13 @@ final class StandInCell implements Outbox, Tracer {
     }
 
     @Override
-    public Runnable beginSideBySide(int pieces, List<IntConsumer> hands) {
-        return clock.beginSideBySide(pieces, hands);
+    public SideWork beginSideBySide(int pieces, List<IntConsumer> hands) {
+        return clock.beginSideBySide(pieces, hands, this::wake);
+    }
+
+    @Override
+    public double mostOwnPlanning() {
+        return agenda.now >= STARTED ? settings.mostOwnPlanning : Double.POSITIVE_INFINITY;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tollgate.benchmarks.scale;
 
+import dev.tollgate.replica.PlannerPool;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -45,6 +46,8 @@ final class StandInSettings {
     final long election;
     final boolean siteLost;
     final boolean renews;
+    /** With Infinity, only crowds are drafted. */
+    final double mostOwnPlanning;
     /** Outside the busiest and the quietest cell, so many of the old queries share one lease. */
     final double merge;
 
@@ -77,6 +80,7 @@ final class StandInSettings {
         lossAt = unread.containsKey("loss") ? from + (long) (number("loss", 0) * S) : NEVER;
         election = (long) (number("election", 1.5) * S);
         siteLost = number("site_lost", 1) > 0;
+        mostOwnPlanning = number("own_planning", PlannerPool.MOST_OWN_PLANNING);
         renews = number("renew", 1) > 0;
         merge = number("merge", Math.max(1, rate / cells / 417));
         threads = (int) number("threads", Runtime.getRuntime().availableProcessors());

@@ -2,7 +2,9 @@ package dev.tollgate.benchmarks.scale;
 
 import static dev.tollgate.benchmarks.scale.StandInSettings.STARTED;
 
+import dev.tollgate.admission.SideWork;
 import dev.tollgate.admission.Tracer.Phase;
+import dev.tollgate.replica.PlannerPool;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
@@ -13,6 +15,8 @@ import java.util.function.IntConsumer;
 final class TurnClock {
     /** As on a machine of 8 cores. */
     private static final int HELPERS = 4;
+
+    private static final long WAKING_NANOS = 50_000;
 
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
@@ -74,12 +78,12 @@ final class TurnClock {
 
     long stopwatch() {
         long since = System.nanoTime() - markedAt;
-        long nanos = ownNanos + (drafting ? (draftNanos + since) / (HELPERS + 1) : since);
+        long nanos = ownNanos + (drafting ? (draftNanos + since) / HELPERS : since);
         return agenda.now < STARTED ? 0 : (long) (slow * nanos / 1000);
     }
 
-    /** The drafts are made at once, on the helpers' account. The leader shares what they would not have finished in time. */
-    Runnable beginSideBySide(int pieces, List<IntConsumer> hands) {
+    /** The drafts are made at once, on the helpers' account. A leader that does not wait for them shares what is left. */
+    SideWork beginSideBySide(int pieces, List<IntConsumer> hands, Runnable onDone) {
         spent(Phase.BOOKING);
         drafting = true;
         draftNanos = 0;
@@ -92,13 +96,25 @@ final class TurnClock {
         drafting = false;
         tally.count("drafts", pieces);
         tally.plannerNanos += work;
-        double begunAt = machineNanos();
-        return () -> {
-            spent(Phase.BOOKING);
-            double left = slow == 0 ? 0 : Math.max(0, work - HELPERS * Math.max(0, machineNanos() - begunAt));
-            long share = (long) (left / (HELPERS + 1));
-            tally.plannerNanos -= share;
-            charge(Phase.PLANNING, share);
+        int helpers = Math.min(HELPERS, 1 + pieces / PlannerPool.PIECES_PER_HELPER);
+        double doneAt = machineNanos() + WAKING_NANOS + (double) work / helpers;
+        boolean takesTime = slow > 0 && agenda.now >= STARTED;
+        if (takesTime) {
+            agenda.at((long) (slow * doneAt / 1000) + 1, onDone);
+        }
+        return new SideWork() {
+            @Override
+            public boolean isUnderWay() {
+                return takesTime && machineNanos() < doneAt;
+            }
+
+            @Override
+            public void finish() {
+                spent(Phase.BOOKING);
+                long share = isUnderWay() ? (long) ((doneAt - machineNanos()) * helpers / (helpers + 1)) : 0;
+                tally.plannerNanos -= share;
+                charge(Phase.PLANNING, share);
+            }
         };
     }
 

@@ -1,0 +1,84 @@
+package dev.tollgate.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Site;
+import dev.tollgate.model.Topology;
+import dev.tollgate.placement.Planner;
+import dev.tollgate.pricing.baselines.FixedPricing;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A leader that leaves planning to other threads, which take 100 ms for a round, at one site of 100,000 cores. */
+class PlannerThreadsTest {
+    private final List<String> plannedByLeader = new ArrayList<>();
+    private final OneCell cell =
+            new OneCell(new Topology(List.of(new Site("a", "r", 1000, 100)), List.of()), FixedPricing.free(estate -> {
+                Planner planner = FirstCopyPricing.POLICY.start(estate, 0).newPlanner();
+                return (query, value, room) -> {
+                    note(query);
+                    return planner.plan(query, value, room);
+                };
+            }));
+
+    private void note(Query query) {
+        if (!cell.drafting) {
+            plannedByLeader.add(query.id());
+        }
+    }
+
+    private static Query query(String id, double cores) {
+        return Query.of(id, 10, List.of(Input.of(List.of("a"), 1, cores)));
+    }
+
+    @BeforeEach
+    void handOver() {
+        cell.draftingTime = 100 * Timeline.MILLISECOND;
+    }
+
+    @Test
+    void theLeaderPlansNothingAndServesOtherRequestsMeanwhile() {
+        cell.submit(1, query("held", 1), 100);
+        cell.submit(2, query("new", 1), 100);
+        List<Long> renewedAt = new ArrayList<>();
+        cell.at(
+                2.01,
+                () -> cell.leader.request(new Request.Renew("held"), answer -> renewedAt.add(cell.now()), cell.now()));
+        cell.runUntil(3);
+
+        assertThat(renewedAt).singleElement().matches(at -> at < 2_020_000);
+        assertThat(cell.results.get("new").outcome()).isEqualTo("admit");
+        assertThat(cell.results.get("new").atS()).isBetween(2.1, 2.12);
+        assertThat(plannedByLeader).isEmpty();
+    }
+
+    @Test
+    void aDraftThatNoLongerFitsIsDraftedAgainAndNotBooked() {
+        cell.submit(1, query("most", 99_999), 100);
+        IntStream.range(0, 3).forEach(number -> cell.submit(2, query("q" + number, 1), 100));
+        cell.runUntil(3);
+
+        assertThat(cell.results.values().stream().map(OneCell.Result::outcome))
+                .containsExactlyInAnyOrder("admit", "admit", "no_capacity", "no_capacity");
+        assertThat(plannedByLeader).containsExactly("most");
+    }
+
+    @Test
+    void aReplacementKeepsNoLaterQueryFromBeingDrafted() {
+        cell.submit(1, query("old", 1), 100);
+        cell.submit(2, query("replacement", 2).withReplaces("old"), 100);
+        cell.submit(2, query("later", 1), 100);
+        cell.runUntil(3);
+
+        assertThat(cell.results.values())
+                .hasSize(3)
+                .allMatch(result -> result.outcome().equals("admit"));
+        assertThat(plannedByLeader).containsOnly("replacement");
+    }
+}
