@@ -51,6 +51,16 @@ class GhostWaitersTest {
     }
 
     @Test
+    void eachRequestForAQueryThatWaitsIsToldSoOnceAndNoOtherIs() {
+        ask(1, "fits", new Request.Submit(whole, 300_000, new Request.Asker(1, false)));
+        ask(2, "first", new Request.Submit(whole.withId("waiter"), 300_000, new Request.Asker(2, false)));
+        ask(3, "again", new Request.Submit(whole.withId("waiter"), 300_000, new Request.Asker(3, false)));
+        ask(4, "hasty", new Request.Submit(job("hasty", 100), 300_000, new Request.Asker(4, false)));
+        cell.runUntil(10);
+        assertThat(cell.toldToWait).containsExactly(2L, 3L);
+    }
+
+    @Test
     void roomIsNotHeldForAGhost() {
         cell.submit(1, job("running", 50), 60);
         ask(2, "ghost", new Request.Submit(job("ghost", 80).withMaxWaitS(100), 40_000));

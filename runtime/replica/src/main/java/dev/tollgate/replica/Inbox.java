@@ -5,10 +5,12 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.ledger.Applied;
+import dev.tollgate.transport.Shed;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What waits for the leader's thread. New queries have a queue of their own, so that they hold up nothing else. */
@@ -18,10 +20,15 @@ final class Inbox {
 
     static final int MAX_OTHERS = 200_000;
 
+    static final Answer TOO_MANY = new Answer.Overloaded("The cell's leader has too many requests waiting.");
+
+    /** A node has stopped waiting for an answer this long after the request's own timeout. */
+    private static final long GIVEN_UP_AFTER_MS = 2000;
+
     /** A request, and where its answer goes. */
     record Call(Request request, Consumer<Answer> reply) {}
 
-    private record Queued(Call call, @Nullable String countedFor) {}
+    private record Queued(Call call, @Nullable String countedFor, long sinceMs) {}
 
     /** A queue that refuses what is past its limit. Any thread offers, and one takes. */
     static final class Lane<T> {
@@ -63,10 +70,19 @@ final class Inbox {
     final Lane<Applied> applied = new Lane<>(Integer.MAX_VALUE);
 
     final Lane<Message> messages = new Lane<>(MAX_OTHERS);
-    final Lane<Call> others = new Lane<>(MAX_OTHERS);
+    private final Lane<Call> others = new Lane<>(MAX_OTHERS);
     private final Lane<Queued> queries = new Lane<>(Integer.MAX_VALUE);
     /** Only the second half of the queue is counted by tenant, so a leader that keeps up pays nothing for it. */
     private final FairShare overflow = FairShare.givingOneTenant(MAX_QUERIES / 2);
+
+    private final Triage triage = new Triage(call -> refuse(call, Shed.LEADER_BEHIND));
+    private final Shed.Counts shed;
+    private final LongSupplier millis;
+
+    Inbox(Shed.Counts shed, LongSupplier millis) {
+        this.shed = shed;
+        this.millis = millis;
+    }
 
     /** Null for a request that needs no plan. */
     static @Nullable String tenantOf(Request request) {
@@ -82,26 +98,63 @@ final class Inbox {
             return others.offer(call);
         }
         return queries.size.get() < MAX_QUERIES / 2
-                ? queries.offer(new Queued(call, null))
-                : overflow.tryTake(tenant, 1) && queries.offer(new Queued(call, tenant));
+                ? queries.offer(new Queued(call, null, millis.getAsLong()))
+                : overflow.tryTake(tenant, 1) && queries.offer(new Queued(call, tenant, millis.getAsLong()));
     }
 
+    /** A leader that keeps up takes them as they came, and pays nothing for their order. */
+    void takeOthers(Triage.Standing leader, Consumer<Call> taker) {
+        if (triage.isEmpty() && others.size.get() <= Triage.FOR_LEASES_IN_A_TURN && !leader.logIsBackedUp()) {
+            others.take(Triage.FOR_LEASES_IN_A_TURN, taker);
+        } else {
+            long nowMs = millis.getAsLong();
+            others.take(MAX_OTHERS, call -> triage.add(call, leader, nowMs));
+            triage.takeTurn(leader, nowMs, taker);
+        }
+    }
+
+    /** A query that its node has given up is not planned, since its admission would be for nobody. */
     void takeQueries(int most, Consumer<Call> taker) {
+        long nowMs = millis.getAsLong();
+        takeQueued(most, queued -> {
+            if (queued.call.request instanceof Request.Submit submit
+                    && submit.asker() != null
+                    && nowMs - queued.sinceMs > submit.timeoutMs() + GIVEN_UP_AFTER_MS) {
+                refuse(queued.call, Shed.CALLER_GONE);
+            } else {
+                taker.accept(queued.call);
+            }
+        });
+    }
+
+    private void takeQueued(int most, Consumer<Queued> taker) {
         queries.take(most, queued -> {
             if (queued.countedFor != null) {
                 overflow.giveBack(queued.countedFor, 1);
             }
-            taker.accept(queued.call);
+            taker.accept(queued);
         });
     }
 
-    boolean isEmpty() {
-        return applied.isEmpty() && messages.isEmpty() && others.isEmpty() && queries.isEmpty();
+    private void refuse(Call call, Shed reason) {
+        shed.add(reason);
+        call.reply.accept(TOO_MANY);
     }
 
+    boolean hasWorkFor(Triage.Standing leader) {
+        return !(applied.isEmpty() && messages.isEmpty() && others.isEmpty() && queries.isEmpty())
+                || triage.hasWorkFor(leader);
+    }
+
+    /** Only the leader's thread may call it. */
     void refuseAll(Answer answer) {
+        triage.takeAll(call -> call.reply.accept(answer));
+        refuseArrivals(answer);
+    }
+
+    void refuseArrivals(Answer answer) {
         others.take(Integer.MAX_VALUE, call -> call.reply.accept(answer));
-        takeQueries(Integer.MAX_VALUE, call -> call.reply.accept(answer));
+        takeQueued(Integer.MAX_VALUE, queued -> queued.call.reply.accept(answer));
         messages.take(Integer.MAX_VALUE, message -> {});
     }
 }

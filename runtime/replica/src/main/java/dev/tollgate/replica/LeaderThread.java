@@ -10,6 +10,8 @@ import dev.tollgate.ledger.Batch;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.replica.store.Threads;
+import dev.tollgate.transport.Monotonic;
+import dev.tollgate.transport.Shed;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,7 +27,6 @@ import org.slf4j.LoggerFactory;
 final class LeaderThread implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(LeaderThread.class);
     private static final Answer NOT_LEADING = new Answer.Unavailable("This replica does not lead its cell.");
-    private static final Answer OVERLOADED = new Answer.Overloaded("The cell's leader has too many requests waiting.");
     private static final Answer FAILED =
             new Answer.Invalid("", "The cell's leader fails on this request. Its log has the cause.");
     /** A cell that has had a leader for less than this, since this replica started, may have come back on old disks. */
@@ -46,7 +47,7 @@ final class LeaderThread implements AutoCloseable {
      */
     private static final int QUERIES_PER_TURN = 1024;
 
-    private static final int OTHERS_PER_TURN = 2048;
+    private static final int MESSAGES_PER_TURN = 2048;
 
     /** Makes the leader of an epoch that has opened. */
     @FunctionalInterface
@@ -54,10 +55,29 @@ final class LeaderThread implements AutoCloseable {
         Leader found(Applied opening, long nowMicros);
     }
 
+    private record Standing(Leader leader) implements Triage.Standing {
+        @Override
+        public boolean holdsLease(String id) {
+            return leader.holdsLease(id);
+        }
+
+        @Override
+        public boolean logIsBackedUp() {
+            return leader.logIsBackedUp();
+        }
+
+        @Override
+        public boolean logIsFull() {
+            return leader.logIsFull();
+        }
+    }
+
     /** The date at which the leaders' clock began. */
     final long originMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
 
-    private final Inbox inbox = new Inbox();
+    final Shed.Counts shed = new Shed.Counts();
+
+    private final Inbox inbox = new Inbox(shed, Monotonic::millis);
     private final long originNanos = BootClock.nanos();
     private final AtomicLong lostEpoch = new AtomicLong(NO_EPOCH);
     private final Consensus consensus;
@@ -96,11 +116,13 @@ final class LeaderThread implements AutoCloseable {
         if (closed || !consensus.elected()) {
             reply.accept(NOT_LEADING);
         } else if (isShed(request)) {
+            shed.add(Shed.LEADER_BEHIND);
             reply.accept(Answer.OVERLOADED);
         } else if (!enqueue(request, reply)) {
-            reply.accept(OVERLOADED);
+            shed.add(Shed.LEADER_BEHIND);
+            reply.accept(Inbox.TOO_MANY);
         } else if (closed) {
-            inbox.refuseAll(NOT_LEADING);
+            inbox.refuseArrivals(NOT_LEADING);
         } else {
             wake();
         }
@@ -143,7 +165,7 @@ final class LeaderThread implements AutoCloseable {
         try {
             while (!closed) {
                 long sleepMicros = Math.min(safeTurn(), nowMicros() + MAX_SLEEP_MICROS) - nowMicros();
-                if (leader == null || inbox.isEmpty()) {
+                if (leader == null || !inbox.hasWorkFor(new Standing(leader))) {
                     LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(sleepMicros));
                 }
             }
@@ -221,8 +243,8 @@ final class LeaderThread implements AutoCloseable {
     /** Each input is dated after it is taken, so that nothing seems to have arrived earlier than it did. */
     private long serve(Leader serving) {
         Consumer<Inbox.Call> ask = call -> ask(serving, call);
-        inbox.messages.take(OTHERS_PER_TURN, message -> serving.receive(message, nowMicros()));
-        inbox.others.take(OTHERS_PER_TURN, ask);
+        inbox.messages.take(MESSAGES_PER_TURN, message -> serving.receive(message, nowMicros()));
+        inbox.takeOthers(new Standing(serving), ask);
         inbox.takeQueries(QUERIES_PER_TURN, ask);
         replies.flush();
         long due = serving.advance(nowMicros(), System.currentTimeMillis());

@@ -1,14 +1,9 @@
 package dev.tollgate.replica;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Monotonic;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import dev.tollgate.transport.RoundRobin;
 import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -30,8 +25,7 @@ final class RecordReader implements AutoCloseable {
     private final LongSupplier millis;
     private volatile boolean closed;
 
-    /** The owner whose turn it is comes first. */
-    private final Map<String, Deque<Task>> waiting = new LinkedHashMap<>();
+    private final RoundRobin<String, Task> waiting = new RoundRobin<>();
 
     RecordReader(String name, int threads) {
         this(pool(name, threads), Monotonic::millis);
@@ -56,8 +50,7 @@ final class RecordReader implements AutoCloseable {
             return;
         }
         synchronized (this) {
-            waiting.computeIfAbsent(owner, first -> new ArrayDeque<>())
-                    .add(new Task(owner, reading, refusal, millis.getAsLong()));
+            waiting.add(owner, new Task(owner, reading, refusal, millis.getAsLong()));
         }
         thread.execute(this::readNext);
     }
@@ -74,12 +67,7 @@ final class RecordReader implements AutoCloseable {
     }
 
     private synchronized Task next() {
-        String owner = waiting.keySet().iterator().next();
-        Deque<Task> tasks = requireNonNull(waiting.remove(owner));
-        if (tasks.size() > 1) {
-            waiting.put(owner, tasks);
-        }
-        return tasks.remove();
+        return waiting.remove();
     }
 
     @Override

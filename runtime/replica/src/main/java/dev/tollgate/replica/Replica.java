@@ -44,6 +44,7 @@ import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Shed;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.BindException;
@@ -77,6 +78,9 @@ public final class Replica implements AutoCloseable {
         void sendToCell(int cell, Message.Gossip gossip);
 
         void sendToSite(String site, Message.Probe probe);
+
+        /** See {@link Outbox#waits}. */
+        default void waits(Request.Asker asker) {}
     }
 
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -300,6 +304,11 @@ public final class Replica implements AutoCloseable {
         return decisionTimes;
     }
 
+    /** How many requests it has turned away for that reason, while it led. */
+    public long shed(Shed reason) {
+        return leaderThread.shed.of(reason);
+    }
+
     public HeapShare heapShare() {
         return heapShare;
     }
@@ -411,6 +420,11 @@ public final class Replica implements AutoCloseable {
         @Override
         public void sendToSite(String site, Message.Probe probe) {
             network.sendToSite(site, probe);
+        }
+
+        @Override
+        public void waits(Request.Asker asker) {
+            network.waits(asker);
         }
 
         @Override

@@ -31,6 +31,7 @@ import dev.tollgate.server.usage.UsageIndex;
 import dev.tollgate.server.usage.UsageRange;
 import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Shed;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -86,6 +87,11 @@ public final class DurableReplica implements LocalReplica {
     @Override
     public @Nullable String obstacle() {
         return replica.obstacle();
+    }
+
+    @Override
+    public long shed(Shed reason) {
+        return replica.shed(reason);
     }
 
     @Override
@@ -256,6 +262,11 @@ public final class DurableReplica implements LocalReplica {
     }
 
     private record Through(Switchboard switchboard) implements Replica.Network {
+        @Override
+        public void waits(Request.Asker asker) {
+            switchboard.tellThatItWaits(asker);
+        }
+
         @Override
         public void sendToCell(int cell, Message.Gossip gossip) {
             switchboard.sendToCell(cell, gossip);

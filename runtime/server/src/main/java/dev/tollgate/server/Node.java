@@ -27,6 +27,7 @@ import dev.tollgate.transport.FoundingTicket;
 import dev.tollgate.transport.HostNames;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
+import dev.tollgate.transport.Shed;
 import dev.tollgate.transport.Tls;
 import dev.tollgate.transport.Tokens;
 import dev.tollgate.transport.Watched;
@@ -253,6 +254,12 @@ public final class Node implements AutoCloseable {
         metrics.gauge("heap_limit_bytes", "The most heap that the process may use", jvm::maxMemory);
         metrics.gauge("open_calls", "Requests that wait for a leader's answer", switchboard::openCalls);
         metrics.gauge("mesh_connections", "Sound connections that this node dialled", switchboard::provenConnections);
+        metrics.counter(
+                "shed_requests",
+                "Requests that were turned away or dropped under load",
+                "reason",
+                Shed.values(),
+                reason -> switchboard.shed().of(reason) + (replica == null ? 0 : replica.shed(reason)));
         metrics.counter(
                 "dropped_messages",
                 "Messages from other nodes that were not for this one",

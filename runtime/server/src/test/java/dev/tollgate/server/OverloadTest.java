@@ -90,6 +90,64 @@ class OverloadTest {
     }
 
     @Test
+    void queriesThatMayWaitAreThrottledUntilTheLeaderSaysThatTheyDo() throws Exception {
+        leader.saysThatQueriesWait = false;
+        String submits = ops(IntStream.range(0, 1000).mapToObj(number -> patient(op("submit", number + "@fra"))));
+        var unused = agent.client().sendAsync(batch(agent, submits), BodyHandlers.discarding());
+        await(() -> leader.held.size() >= 200);
+        leader.holds = request -> false;
+        await(() -> agent.put("/v1/queries/more@fra", patient(query(""))).status() == 429);
+        assertThat(agent.get("/metrics").text()).containsPattern("shed_requests_total\\{reason=\"cell_behind\"} [1-9]");
+
+        await(() -> {
+            leader.held.forEach(held -> leader.network.tellThatItWaits(((Request.Submit) held.request()).asker()));
+            return agent.put("/v1/queries/more@fra", patient(query(""))).status() == 200;
+        });
+    }
+
+    @Test
+    void aKnownLeaseIsRenewedAndEndedThroughAFloodOfUnknownIdsOfItsOwner() throws Exception {
+        leader.holds =
+                request -> request instanceof Request.OfId about && about.id().startsWith("slow");
+        leader.answers =
+                request -> request instanceof Request.OfId about && about.id().startsWith("stray")
+                        ? new Answer.Unknown(about.id())
+                        : null;
+        assertThat(agent.put("/v1/queries/held@fra", query("")).status()).isEqualTo(200);
+        for (String kind : List.of("renew", "cancel")) {
+            String strays = ops(IntStream.range(0, 500).mapToObj(number -> op(kind, "stray" + number + "@fra")));
+            String slow = ops(IntStream.range(0, 1000).mapToObj(number -> op(kind, "slow" + number + "@fra")));
+            await(() -> {
+                var unused = agent.client().sendAsync(batch(agent, slow), BodyHandlers.discarding());
+                return agent.post("/v1/batch", strays).statuses().contains(429);
+            });
+        }
+
+        assertThat(agent.batch(op("renew", "held@fra"), op("renew", "held@fra"), op("complete", "held@fra"))
+                        .statuses())
+                .containsOnly(200);
+        assertThat(agent.get("/metrics").text()).containsPattern("reason=\"no_known_lease\"} [1-9]");
+    }
+
+    @Test
+    void aQueryWhoseCallerHangsUpBeforeThereIsALeaderNeverReachesOne() throws Exception {
+        leader.leader = null;
+        assertThat(agent.post("/v1/queries/q@fra/renew?timeout_s=0", "").status())
+                .isEqualTo(503);
+        String body = query("");
+        URI node = URI.create(agent.url());
+        try (Socket caller = new Socket(node.getHost(), node.getPort())) {
+            String head = "PUT /v1/queries/q@fra?timeout_s=300 HTTP/1.1\r\nHost: localhost\r\nContent-Length: ";
+            caller.getOutputStream().write((head + body.length() + "\r\n\r\n" + body).getBytes(UTF_8));
+        }
+        await(() -> agent.get("/metrics").text().contains("reason=\"caller_gone\"} 1"));
+
+        leader.leader = "eu";
+        assertThat(agent.post("/v1/queries/q@fra/renew", "").status()).isEqualTo(200);
+        assertThat(leader.held).isEmpty();
+    }
+
+    @Test
     void aStreamedBatchDoesNotWaitForItsSlowestOp() throws Exception {
         Calls streaming = agent.with("Accept", "application/x-ndjson");
         HttpRequest request = batch(streaming, ops(Stream.of(op("submit", "slow@fra"), op("renew", "quick@fra"))));
@@ -168,7 +226,7 @@ class OverloadTest {
         assertThat(agent.get("/v1/events?cell=eu&timeout_s=50").text().length()).isBetween(4_000_000, 4 << 20);
     }
 
-    /** Others are throttled after a second with no answer, so how many get in would depend on the machine's speed. */
+    /** Those that do not wait are throttled after a second with no answer, so how many get in would depend on the machine's speed. */
     private static String patient(String submit) {
         return submit.replace("60,", "60, \"max_wait_s\": 600,");
     }

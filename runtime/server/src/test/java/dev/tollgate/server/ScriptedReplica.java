@@ -43,6 +43,8 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
     final BlockingQueue<Message> messages = new LinkedBlockingQueue<>();
     final AtomicLong requests = new AtomicLong();
     volatile Predicate<Request> holds = request -> false;
+    /** False stands for a leader that has yet to plan what it holds. */
+    volatile boolean saysThatQueriesWait = true;
     /** Null leaves a request to the usual script. */
     volatile Function<Request, Answer> answers = request -> null;
 
@@ -80,6 +82,9 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
             reply.accept(new Answer.Unavailable("It does not lead."));
         } else if (holds.test(request)) {
             held.add(new Held(request, reply));
+            if (saysThatQueriesWait && request instanceof Request.Submit submit) {
+                network.tellThatItWaits(submit.asker());
+            }
         } else if (answers.apply(request) != null) {
             reply.accept(answers.apply(request));
         } else {

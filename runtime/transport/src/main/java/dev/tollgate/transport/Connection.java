@@ -11,6 +11,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ public final class Connection<T> {
     private static final long NEVER = Long.MAX_VALUE;
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
 
-    private record Queued<T>(T message, Runnable left) {}
+    private record Queued<T>(T message, Runnable left, BooleanSupplier wanted) {}
 
     private final Context loop;
     private final String peer;
@@ -54,6 +55,7 @@ public final class Connection<T> {
     private volatile boolean dialled;
 
     private @Nullable NetSocket socket;
+    private @Nullable T nextToWrite;
     private int framesSent;
     private int framesReceived;
     private boolean inFrame;
@@ -76,12 +78,17 @@ public final class Connection<T> {
 
     /** Runs {@code left} once, when the message is no longer held here, whether it was sent or dropped. */
     public boolean send(T message, Runnable left) {
+        return send(message, left, () -> true);
+    }
+
+    /** Asks {@code wanted}, on the loop, when the message's turn has come, and drops it if that is false. */
+    public boolean send(T message, Runnable left, BooleanSupplier wanted) {
         if (closed() || queued.get() >= MAX_QUEUED) {
             left.run();
             return false;
         }
         queued.incrementAndGet();
-        queue.add(new Queued<>(message, left));
+        queue.add(new Queued<>(message, left, wanted));
         if (!flushDue.get() && flushDue.compareAndSet(false, true)) {
             loop.runOnContext(ignored -> flush());
         }
@@ -179,18 +186,34 @@ public final class Connection<T> {
             dropQueued();
         }
         while (socket != null && !queue.isEmpty() && !socket.writeQueueFull()) {
-            write(Binary.encodeRun(this::takeQueued, FULL_FRAME_BYTES));
+            nextToWrite = takeWanted();
+            if (nextToWrite != null) {
+                write(Binary.encodeRun(this::takeNextToWrite, FULL_FRAME_BYTES));
+            }
         }
     }
 
-    private @Nullable T takeQueued() {
-        Queued<T> next = queue.poll();
-        if (next == null) {
-            return null;
+    private @Nullable T takeNextToWrite() {
+        T taken = nextToWrite;
+        nextToWrite = null;
+        return taken != null ? taken : takeWanted();
+    }
+
+    private @Nullable T takeWanted() {
+        Queued<T> next = takeQueued();
+        while (next != null && !next.wanted.getAsBoolean()) {
+            next = takeQueued();
         }
-        queued.decrementAndGet();
-        next.left.run();
-        return next.message;
+        return next == null ? null : next.message;
+    }
+
+    private @Nullable Queued<T> takeQueued() {
+        Queued<T> next = queue.poll();
+        if (next != null) {
+            queued.decrementAndGet();
+            next.left.run();
+        }
+        return next;
     }
 
     private void dropQueued() {

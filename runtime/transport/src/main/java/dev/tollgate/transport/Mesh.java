@@ -29,7 +29,8 @@ public final class Mesh<T> {
         ORDINARY,
         EXPRESS,
         BULK,
-        SPARE
+        SPARE,
+        CROWD
     }
 
     private record Line(String address, Lane lane) {}
@@ -95,6 +96,11 @@ public final class Mesh<T> {
     /** A fourth, for claims on spare. They may be large, and are worthless after a wait behind a report. */
     public Connection<T> spareTo(String address) {
         return on(new Line(address, Lane.SPARE));
+    }
+
+    /** A fifth, for requests that come in floods. Whatever queues here holds up no renewal, gossip or probe. */
+    public Connection<T> crowdTo(String address) {
+        return on(new Line(address, Lane.CROWD));
     }
 
     private Connection<T> on(Line line) {

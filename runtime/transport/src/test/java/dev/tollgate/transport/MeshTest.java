@@ -51,6 +51,21 @@ class MeshTest {
     }
 
     @Test
+    void aMessageThatIsNoLongerWantedWhenItsTurnComesIsDropped() throws Exception {
+        String address = Ports.freeAddress();
+        listenAndEcho(loops, address);
+        AtomicInteger left = new AtomicInteger();
+        for (int number = 0; number < 1000; number++) {
+            boolean wanted = number % 100 == 99;
+            mesh.to(address).send(note(number), left::incrementAndGet, () -> wanted);
+        }
+        for (int number = 99; number < 1000; number += 100) {
+            assertThat(echoes.take()).isEqualTo(note(number));
+        }
+        assertThat(left).hasValue(1000);
+    }
+
+    @Test
     void aBacklogOnOneConnectionLetsItsLoopDoOtherWork() throws Exception {
         String address = Ports.freeAddress();
         AtomicInteger inThisTurn = new AtomicInteger();

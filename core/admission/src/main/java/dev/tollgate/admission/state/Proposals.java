@@ -110,6 +110,11 @@ public final class Proposals {
         return sentAt.isEmpty() ? 0 : time.now() - sentAt.element();
     }
 
+    /** Whether it has fallen so much further behind that even renewals should wait outside it. */
+    public boolean isFull() {
+        return listeners.size() > 2 * MAX_UNAPPLIED;
+    }
+
     /** Names the next batch, for {@link #hasApplied}. */
     public long nextSeq() {
         return lastSeq + 1;

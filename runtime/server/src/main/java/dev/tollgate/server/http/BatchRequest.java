@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -31,16 +32,18 @@ final class BatchRequest {
         if (entries.size() > Limits.BATCH_OPS) {
             throw new HttpRefusal(413, "ops", "has more than " + Limits.BATCH_OPS + " entries. Split the batch.");
         }
-        exchange.visit().countWithBody((long) Limits.REFUSAL_BYTES * entries.size());
         results = new BatchResults(exchange.visit(), entries.size());
     }
 
     void start() {
         List<Step> firsts = new ArrayList<>();
         Map<String, Step> lastById = new HashMap<>(2 * entries.size());
+        Map<Integer, Response> faults = new TreeMap<>();
+        boolean allAboutLeases = true;
         for (int index = 0; index < entries.size(); index++) {
             try {
                 Step step = new Step(index, entries.get(index).get());
+                allAboutLeases &= step.op.isAboutLease();
                 Step before = lastById.put(step.op.id(), step);
                 if (before == null) {
                     firsts.add(step);
@@ -48,9 +51,12 @@ final class BatchRequest {
                     before.next = step;
                 }
             } catch (InvalidInputException | HttpRefusal fault) {
-                results.add(index, HttpFront.failure(fault), false);
+                faults.put(index, HttpFront.failure(fault));
             }
         }
+        // The glance at the body can be misled, by escapes in its text.
+        exchange.visit().countOps(entries.size(), allAboutLeases);
+        faults.forEach((index, fault) -> results.add(index, fault, false));
         entries.clear();
         firsts.forEach(this::run);
         results.flushSoon();

@@ -19,10 +19,20 @@ record Endpoint(
         Authenticator.Access access,
         int maxBodyBytes,
         Consumer<HttpExchange> handler,
-        List<String> parameters) {
+        List<String> parameters,
+        Cargo cargo) {
+    /** What its bodies are about, which decides their room and their turn. */
+    enum Cargo {
+        /** Keeping or ending leases. */
+        LEASES,
+        /** A batch's operations, which count as that if none of them submits or reads. */
+        OPS,
+        OTHER
+    }
+
     Endpoint(
             String method, String path, Authenticator.Access access, int maxBodyBytes, Consumer<HttpExchange> handler) {
-        this(method, path, access, maxBodyBytes, handler, List.of("timeout_s"));
+        this(method, path, access, maxBodyBytes, handler, List.of("timeout_s"), Cargo.OTHER);
     }
 
     Endpoint taking(String... more) {
@@ -32,7 +42,12 @@ record Endpoint(
                 access,
                 maxBodyBytes,
                 handler,
-                Stream.concat(Stream.of(more), parameters.stream()).toList());
+                Stream.concat(Stream.of(more), parameters.stream()).toList(),
+                cargo);
+    }
+
+    Endpoint carrying(Cargo other) {
+        return new Endpoint(method, path, access, maxBodyBytes, handler, parameters, other);
     }
 
     /** A misspelt parameter of the API must not pass for its default. Browsers and scrapers add their own elsewhere. */

@@ -87,7 +87,8 @@ record HttpExchange(
     Deadline deadline() {
         Double given = seconds("timeout_s");
         double seconds = given == null ? Limits.DEFAULT_TIMEOUT_S : given;
-        return Deadline.after(Math.round(1000 * Math.min(seconds, Limits.LONGEST_TIMEOUT_S)), visit::hungUp);
+        long timeoutMs = Math.round(1000 * Math.min(seconds, Limits.LONGEST_TIMEOUT_S));
+        return Deadline.after(Math.max(0, timeoutMs - visit.queuedMs()), visit::hungUp);
     }
 
     @Nullable

@@ -13,6 +13,8 @@ import dev.tollgate.transport.VertxInternals;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.vertx.core.Future;
+import io.vertx.core.Handler;
+import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServer;
 import io.vertx.core.http.HttpServerOptions;
@@ -32,6 +34,7 @@ public final class HttpFront {
     private static final long DRAIN_MS = 1000;
     private static final Logger LOG = LoggerFactory.getLogger(HttpFront.class);
 
+    private final ClusterRouter cluster;
     private final Authenticator gate;
     private final Metrics metrics;
     private final List<Endpoint> endpoints = new ArrayList<>();
@@ -46,6 +49,7 @@ public final class HttpFront {
             Speeds speeds,
             Authenticator gate,
             Metrics metrics) {
+        this.cluster = cluster;
         this.gate = gate;
         this.metrics = metrics;
         endpoints.addAll(new QueryEndpoints(cluster, speeds, metrics).endpoints());
@@ -73,7 +77,7 @@ public final class HttpFront {
                         .exceptionHandler(fault -> LOG.debug("A client's connection failed", fault))
                         .connectionHandler(HttpFront::closeOnFault)
                         .invalidRequestHandler(this::refuse)
-                        .requestHandler(this::handle)
+                        .requestHandler(handlerFor(loops.vertx()))
                         .listen(address.socketAddress()));
     }
 
@@ -99,10 +103,16 @@ public final class HttpFront {
         return Response.problem(500, "", "The node failed. Its log has the cause. The outcome is unknown.");
     }
 
-    private void handle(HttpServerRequest request) {
-        RequestContext context = new RequestContext(request, metrics, rooms);
+    /** One for each loop. A timer, unlike a task, runs only after the loop has looked at its sockets. */
+    private Handler<HttpServerRequest> handlerFor(Vertx vertx) {
+        BodyTurns turns = new BodyTurns(System::nanoTime, step -> vertx.setTimer(1, timer -> step.run()));
+        return request -> handle(request, turns);
+    }
+
+    private void handle(HttpServerRequest request, BodyTurns turns) {
+        RequestContext context = new RequestContext(request, metrics, rooms, cluster.shed());
         try {
-            route(request, context);
+            route(request, context, turns);
         } catch (RuntimeException fault) {
             context.respond(failure(fault));
         }
@@ -115,7 +125,7 @@ public final class HttpFront {
 
     private void refuse(HttpServerRequest request) {
         Throwable cause = request.decoderResult().cause();
-        new RequestContext(request, metrics, rooms)
+        new RequestContext(request, metrics, rooms, cluster.shed())
                 .refuseAndClose(
                         cause instanceof TooLongHttpLineException
                                 ? Response.problem(414, "", "The URL is too long. Keep it under 4 KiB.")
@@ -127,7 +137,7 @@ public final class HttpFront {
                                                 "The request is not valid HTTP/1.1. Check its first line and its headers."));
     }
 
-    private void route(HttpServerRequest request, RequestContext context) {
+    private void route(HttpServerRequest request, RequestContext context, BodyTurns turns) {
         RequestTarget target = RequestTarget.of(request);
         String method = request.method().name().equals("HEAD")
                 ? "GET"
@@ -142,7 +152,8 @@ public final class HttpFront {
                 context.countFor(caller.share());
                 endpoint.check(target.parameters());
                 context.readBody(
-                        endpoint.maxBodyBytes(),
+                        endpoint,
+                        turns,
                         body -> endpoint.handler()
                                 .accept(new HttpExchange(caller, variable, target.parameters(), body, context)));
                 return;

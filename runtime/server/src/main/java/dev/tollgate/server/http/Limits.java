@@ -23,10 +23,10 @@ final class Limits {
     /** Without tokens all tenants are one caller, so ordinary queries have room that wide ones cannot fill. */
     static final int TINY_BODY_BYTES = 4 << 10;
 
-    /** Bodies up to this size, which holds thousands of renewals, do not compete with larger ones for memory. */
+    /** Bodies up to this size do not compete with larger ones for memory. */
     static final int SMALL_BODY_BYTES = 256 << 10;
 
-    /** Of large bodies at once, as much again of small ones, and half of it of tiny ones. A parsed body takes several times its size. */
+    /** Of large bodies at once, as much again of small ones, and half of it each of tiny ones and of those about leases. A parsed body takes several times its size. */
     static final int OPEN_BODY_BYTES = (int)
             Math.max(LARGE_BODY_BYTES, Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16));
 

@@ -6,6 +6,7 @@ import static dev.tollgate.model.Exchange.Op.GET;
 import static dev.tollgate.model.Exchange.Op.RENEW;
 import static dev.tollgate.model.Exchange.Op.SPEED;
 import static dev.tollgate.model.Exchange.Op.SUBMIT;
+import static dev.tollgate.server.http.Endpoint.Cargo.LEASES;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -22,6 +23,7 @@ import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
 import dev.tollgate.server.spare.Speeds;
 import dev.tollgate.transport.Monotonic;
+import dev.tollgate.transport.Shed;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
@@ -84,20 +86,24 @@ final class QueryEndpoints {
         return List.of(
                 endpoint("PUT", "/v1/queries/{id}", this::submit).taking("waited_s"),
                 endpoint("GET", "/v1/queries/{id}", this::read).taking("peek"),
-                endpoint("POST", "/v1/queries/{id}/renew", exchange -> runBare(exchange, RENEW)),
-                endpoint("POST", "/v1/queries/{id}/speed", exchange -> runBare(exchange, SPEED)),
+                endpoint("POST", "/v1/queries/{id}/renew", exchange -> runBare(exchange, RENEW))
+                        .carrying(LEASES),
+                endpoint("POST", "/v1/queries/{id}/speed", exchange -> runBare(exchange, SPEED))
+                        .carrying(LEASES),
                 endpoint("GET", "/v1/queries/{id}/speed", this::showSpeed),
                 endpoint("POST", "/v1/queries/{id}/resume", this::resume),
-                endpoint("POST", "/v1/queries/{id}/allowance", this::claimAllowance),
-                endpoint("POST", "/v1/queries/{id}/complete", this::complete),
-                endpoint("POST", "/v1/queries/{id}/cancel", this::cancel),
+                endpoint("POST", "/v1/queries/{id}/allowance", this::claimAllowance)
+                        .carrying(LEASES),
+                endpoint("POST", "/v1/queries/{id}/complete", this::complete).carrying(LEASES),
+                endpoint("POST", "/v1/queries/{id}/cancel", this::cancel).carrying(LEASES),
                 endpoint("POST", "/v1/quote", this::quote),
                 new Endpoint(
-                        "POST",
-                        "/v1/batch",
-                        Authenticator.Access.QUERIES,
-                        Limits.LARGE_BODY_BYTES,
-                        exchange -> new BatchRequest(exchange, this).start()));
+                                "POST",
+                                "/v1/batch",
+                                Authenticator.Access.QUERIES,
+                                Limits.LARGE_BODY_BYTES,
+                                exchange -> new BatchRequest(exchange, this).start())
+                        .carrying(Endpoint.Cargo.OPS));
     }
 
     /** Responds exactly once, on any thread. */
@@ -157,8 +163,9 @@ final class QueryEndpoints {
     }
 
     private void forward(String id, Request request, Deadline deadline, Consumer<Answer> done) {
-        OpenRequests.Slot slot = open.tryOpen(id, request, cluster.estate());
+        OpenRequests.Slot slot = open.tryOpen(id, request, cluster);
         if (slot == null) {
+            cluster.shed().add(Shed.NO_ROOM);
             done.accept(TOO_MANY);
             return;
         }

@@ -1,39 +1,66 @@
 package dev.tollgate.server.http;
 
 import io.vertx.core.buffer.Buffer;
+import java.util.regex.Pattern;
 
 /** A request body. It takes room as bytes arrive, so that a client that only announces a large body holds none. */
 final class RequestBody {
-    private final int maxBytes;
+    /** Room is needed before a batch can be parsed, so a glance tells whether it submits or reads. */
+    private static final Pattern SUBMIT_OR_READ = Pattern.compile("\"(?:query\"\\s{0,8}:|get\")");
+
+    private static final int LONGEST_MATCH = 16;
+
+    private final Endpoint endpoint;
     private final Room.Kinds rooms;
     private final String caller;
     private Buffer bytes = Buffer.buffer(0);
     private Runnable giveBack = () -> {};
     private int size;
+    private boolean aboutLeases;
 
-    RequestBody(int maxBytes, Room.Kinds rooms, String caller) {
-        this.maxBytes = maxBytes;
+    RequestBody(Endpoint endpoint, Room.Kinds rooms, String caller) {
+        this.endpoint = endpoint;
         this.rooms = rooms;
         this.caller = caller;
+        aboutLeases = endpoint.cargo() != Endpoint.Cargo.OTHER;
     }
 
     void add(Buffer chunk) {
         size += chunk.length();
-        if (size > maxBytes) {
-            throw tooLarge(maxBytes);
+        if (size > endpoint.maxBodyBytes()) {
+            throw tooLarge(endpoint.maxBodyBytes());
+        }
+        bytes.appendBuffer(chunk);
+        if (aboutLeases && endpoint.cargo() == Endpoint.Cargo.OPS) {
+            int from = Math.max(0, size - chunk.length() - LONGEST_MATCH);
+            aboutLeases = size <= Limits.QUERY_BYTES
+                    && !SUBMIT_OR_READ
+                            .matcher(bytes.getString(from, size, "ISO-8859-1"))
+                            .find();
         }
         hold(size);
-        bytes.appendBuffer(chunk);
     }
 
-    /** For what is made of the body, beyond the usual. */
-    void countAlso(long more) {
-        hold(size + more);
+    boolean isAboutLeases() {
+        return aboutLeases;
+    }
+
+    /** Without tokens all are one caller, so a flood of batches must still leave room and turns for bodies of other kinds. */
+    String kind() {
+        return caller + " " + endpoint.path() + (size <= Limits.TINY_BODY_BYTES ? "" : " larger");
+    }
+
+    /** For a batch that has been parsed, whose ops take more than its text. */
+    void countOps(int count, boolean allAboutLeases) {
+        aboutLeases &= allAboutLeases;
+        hold(size + (long) Limits.REFUSAL_BYTES * count);
     }
 
     private void hold(long total) {
         free();
-        Runnable taken = rooms.forBody(size).take(caller, total);
+        Runnable taken = aboutLeases
+                ? rooms.leaseBodies().take(kind(), total)
+                : rooms.forBody(size).take(caller, total);
         if (taken == null) {
             bytes = Buffer.buffer(0);
             throw new HttpRefusal(

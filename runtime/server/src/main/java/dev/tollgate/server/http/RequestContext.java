@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.formats.Json;
 import dev.tollgate.formats.JsonWriter;
 import dev.tollgate.transport.ClientConnections;
+import dev.tollgate.transport.Shed;
 import dev.tollgate.transport.VertxInternals;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
@@ -27,17 +28,20 @@ final class RequestContext {
     private final HttpServerRequest request;
     private final Metrics metrics;
     private final Room.Kinds rooms;
+    private final Shed.Counts shed;
     private final Context loop = Vertx.currentContext();
     private String label = "other";
     private Unsent unsent;
     private @Nullable RequestBody body;
     private long arrivalTimer = -1;
+    private long queuedMs;
 
     private boolean bodyRead;
     private boolean over;
     private volatile boolean hungUp;
 
-    RequestContext(HttpServerRequest request, Metrics metrics, Room.Kinds rooms) {
+    RequestContext(HttpServerRequest request, Metrics metrics, Room.Kinds rooms, Shed.Counts shed) {
+        this.shed = shed;
         this.rooms = rooms;
         unsent = new Unsent(rooms, ClientConnections.NOBODY);
         this.request = request;
@@ -69,12 +73,18 @@ final class RequestContext {
     }
 
     /** Throws an {@link HttpRefusal} if there is no room. */
-    void countWithBody(long bytes) {
-        requireNonNull(body).countAlso(bytes);
+    void countOps(int count, boolean allAboutLeases) {
+        requireNonNull(body).countOps(count, allAboutLeases);
+    }
+
+    /** How long its body waited for its turn to be read. */
+    long queuedMs() {
+        return queuedMs;
     }
 
     /** The body's room is held until the response, since what was parsed from it lives that long. */
-    void readBody(int maxBytes, Consumer<byte[]> then) {
+    void readBody(Endpoint endpoint, BodyTurns turns, Consumer<byte[]> then) {
+        int maxBytes = endpoint.maxBodyBytes();
         long declared = declaredLength();
         if (declared == 0) {
             bodyRead = true;
@@ -84,7 +94,7 @@ final class RequestContext {
         if (declared > maxBytes) {
             throw RequestBody.tooLarge(maxBytes);
         }
-        RequestBody arriving = new RequestBody(maxBytes, rooms, unsent.caller());
+        RequestBody arriving = new RequestBody(endpoint, rooms, unsent.caller());
         body = arriving;
         arrivalTimer = loop.owner()
                 .setTimer(
@@ -100,10 +110,29 @@ final class RequestContext {
         request.endHandler(ignored -> guarded(() -> {
             bodyRead = true;
             loop.owner().cancelTimer(arrivalTimer);
-            then.accept(arriving.take());
+            awaitTurn(arriving, turns, then);
         }));
         if (request.headers().contains(HttpHeaders.EXPECT, HttpHeaders.CONTINUE, true)) {
             request.response().writeContinue();
+        }
+    }
+
+    private void awaitTurn(RequestBody whole, BodyTurns turns, Consumer<byte[]> then) {
+        boolean taken = turns.offer(
+                whole.isAboutLeases(),
+                whole.kind(),
+                waitedMs -> guarded(() -> {
+                    queuedMs = waitedMs;
+                    if (hungUp && !whole.isAboutLeases()) {
+                        shed.add(Shed.CALLER_GONE);
+                        write(BodyTurns.BEHIND);
+                    } else {
+                        then.accept(whole.take());
+                    }
+                }));
+        if (!taken) {
+            shed.add(Shed.NODE_BEHIND);
+            write(BodyTurns.BEHIND);
         }
     }
 
@@ -163,7 +192,11 @@ final class RequestContext {
                 step.run();
             }
         } catch (RuntimeException fault) {
-            write(HttpFront.failure(fault));
+            Response failure = HttpFront.failure(fault);
+            if (failure.status() == 429) {
+                shed.add(Shed.NO_ROOM);
+            }
+            write(failure);
         }
     }
 

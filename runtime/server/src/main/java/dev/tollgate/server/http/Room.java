@@ -5,11 +5,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Memory of one kind at this node, which callers share fairly. Any thread may use it. */
 final class Room {
-    /** All of a node's. Answers about leases have their own, so that no flood of queries or reads costs a lease. */
+    /** All of a node's. Bodies and answers about leases have their own, so that no flood of queries or reads costs a lease. */
     record Kinds(
             Room tinyBodies,
             Room smallBodies,
             Room largeBodies,
+            Room leaseBodies,
             Room leaseAnswers,
             Room shortAnswers,
             Room longAnswers) {
@@ -18,6 +19,7 @@ final class Room {
                     new Room(Limits.OPEN_BODY_BYTES / 2),
                     new Room(Limits.OPEN_BODY_BYTES),
                     new Room(Limits.OPEN_BODY_BYTES),
+                    new Room(Limits.OPEN_BODY_BYTES / 2),
                     new Room(Limits.UNSENT_BYTES),
                     new Room(Limits.UNSENT_BYTES),
                     new Room(Limits.UNSENT_BYTES));

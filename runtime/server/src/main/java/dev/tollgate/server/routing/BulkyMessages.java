@@ -29,11 +29,17 @@ final class BulkyMessages {
     /** What gives the room back, to be run once, or null if there is none. */
     @Nullable
     Runnable take(Request request) {
-        return take(
-                request,
-                request instanceof Request.Complete complete
-                        ? Footprint.of(complete.actual())
-                        : Footprint.of(queryOf(request)));
+        return take(request, footprint(request));
+    }
+
+    static boolean isBulky(Request request) {
+        return footprint(request) > ORDINARY_BYTES;
+    }
+
+    private static long footprint(Request request) {
+        return request instanceof Request.Complete complete
+                ? Footprint.of(complete.actual())
+                : Footprint.of(queryOf(request));
     }
 
     @Nullable

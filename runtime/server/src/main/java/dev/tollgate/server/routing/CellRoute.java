@@ -7,6 +7,7 @@ import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.transport.Connection;
 import dev.tollgate.transport.Monotonic;
+import dev.tollgate.transport.Shed;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +37,10 @@ final class CellRoute {
         @Nullable
         Connection<Packet> bulkConnectionTo(String name);
 
+        /** The same, for requests that come in floods. */
+        @Nullable
+        Connection<Packet> crowdConnectionTo(String name);
+
         /** This node's question to them. */
         Envelope.WhoLeads whoLeads(Envelope.@Nullable Commit seen, boolean recalled);
 
@@ -47,6 +52,19 @@ final class CellRoute {
         boolean send(String name, Envelope envelope);
     }
 
+    /**
+     * How a call travels.
+     *
+     * @param ahead it never shares a connection with a flood
+     * @param waits is run if the leader says that the query waits for room
+     */
+    record Manner(boolean ahead, @Nullable Runnable waits) {
+        static final Manner AHEAD = new Manner(true, null);
+        static final Manner IN_THE_CROWD = new Manner(false, null);
+    }
+
+    private static final Answer DESERTED = new Answer.Unavailable("The caller hung up before the request was sent.");
+
     private static final long SEARCH_EVERY_MS = 100;
 
     /** Asking in good times too keeps a connection open to whichever replica leads next. */
@@ -55,7 +73,7 @@ final class CellRoute {
     /** Queries that wait get no reply for long, so a node asks meanwhile whether it still goes by the leader's topology. */
     private static final long ASK_WHILE_WAITING_MS = 250;
 
-    volatile Throttle throttle = new Throttle();
+    final LoadShedder shedder;
     final String cellName;
 
     private final int cell;
@@ -69,6 +87,8 @@ final class CellRoute {
     private final Envelope.@Nullable Commit recalled;
     private final Sightings sightings;
     private final BulkyMessages unsent;
+    private final Shed.Counts shed;
+    private volatile boolean crowdedSinceInTouch;
     private volatile Envelope.@Nullable InForce inForce;
     private volatile boolean heardSinceAsking;
     private long askAgainAtMs;
@@ -85,7 +105,13 @@ final class CellRoute {
             @Nullable String likelyLeader,
             Replicas replicas,
             BulkyMessages unsent,
-            Sightings sightings) {
+            Sightings sightings,
+            LoadShedder.Memory memory) {
+        shed = memory.shed();
+        shedder = new LoadShedder(
+                (request, manner, deadline, done) ->
+                        call(request, null, manner, deadline, reply -> done.accept(reply.answer())),
+                memory);
         this.sightings = sightings;
         recalled = sightings.of(cell);
         seen.set(recalled);
@@ -96,8 +122,13 @@ final class CellRoute {
         leader = likelyLeader;
     }
 
-    void call(Request request, Envelope.@Nullable EventRange events, Deadline deadline, Consumer<Envelope.Reply> done) {
-        Call call = new Call(lastCall.incrementAndGet(), request, events, deadline, done);
+    void call(
+            Request request,
+            Envelope.@Nullable EventRange events,
+            Manner manner,
+            Deadline deadline,
+            Consumer<Envelope.Reply> done) {
+        Call call = new Call(lastCall.incrementAndGet(), request, events, manner, deadline, done);
         String target = leader;
         // Marked before the sweep can see it, or both would send it.
         call.sentTo = target;
@@ -117,6 +148,13 @@ final class CellRoute {
             search();
         } else {
             replicas.send(target, envelope);
+        }
+    }
+
+    void waits(Envelope.Waits notice) {
+        Call call = calls.get(notice.call());
+        if (call != null && call.manner.waits != null) {
+            call.manner.waits.run();
         }
     }
 
@@ -210,6 +248,9 @@ final class CellRoute {
             String target = leader;
             if (call.deadline.passed()) {
                 giveUp(call);
+            } else if (call.isDeserted()) {
+                shed.add(Shed.CALLER_GONE);
+                finish(new Envelope.Reply(cell, call.number, DESERTED, null));
             } else if (target != null && (!target.equals(call.sentTo) || call.mustTellOfHangUp())) {
                 send(call, target);
             } else if (via != null) {
@@ -222,6 +263,10 @@ final class CellRoute {
         } else if (Monotonic.millis() >= inTouchUntilMs) {
             inTouchUntilMs = Monotonic.millis() + KEEP_IN_TOUCH_MS;
             search();
+            if (crowdedSinceInTouch) {
+                crowdedSinceInTouch = false;
+                replicas.names().forEach(replicas::crowdConnectionTo);
+            }
         } else if (Monotonic.millis() >= askAgainAtMs) {
             askAgainAtMs = Monotonic.millis() + ASK_WHILE_WAITING_MS;
             String target = leader;
@@ -241,13 +286,17 @@ final class CellRoute {
     }
 
     private void send(Call call, String target) {
+        // Word of a hang-up must not overtake the request that it ends.
+        Connection<Packet> earlier = target.equals(call.sentTo) ? call.via : null;
         call.sentTo = target;
         Request request = asItStands(call);
-        Envelope.Ask ask = new Envelope.Ask(cell, call.number, request, call.events, seen.get(), FeatureLevel.LATEST);
-        Connection<Packet> via = ask.isReport() ? replicas.bulkConnectionTo(target) : replicas.connectionTo(target);
+        Envelope.Ask ask = new Envelope.Ask(
+                cell, call.number, request, call.events, seen.get(), FeatureLevel.LATEST, call.manner.waits != null);
+        Connection<Packet> via = earlier != null ? earlier : connectionFor(call, ask, target);
         call.via = via;
         Packet packet = replicas.address(target, ask);
         if (via == null || packet == null) {
+            call.hasLeft = true;
             if (!replicas.send(target, ask)) {
                 park(call);
             }
@@ -256,10 +305,37 @@ final class CellRoute {
         // A request stays queued after its caller has given up, and has given back the room for its body.
         Runnable giveBack = unsent.take(request);
         if (giveBack == null) {
+            shed.add(Shed.NO_ROOM);
             finish(new Envelope.Reply(cell, call.number, BulkyMessages.NO_ROOM, null));
-        } else if (!via.send(packet, giveBack)) {
+        } else if (!via.send(packet, giveBack, () -> mayLeave(call))) {
             park(call);
         }
+    }
+
+    /** While few calls are open, all share the connection that is kept open to every replica, so none waits for a dial. */
+    private @Nullable Connection<Packet> connectionFor(Call call, Envelope.Ask ask, String target) {
+        if (ask.isReport()) {
+            return replicas.bulkConnectionTo(target);
+        }
+        if (!call.manner.ahead && (calls.size() > Throttle.ALWAYS_OPEN || BulkyMessages.isBulky(call.request))) {
+            if (!crowdedSinceInTouch) {
+                crowdedSinceInTouch = true;
+            }
+            Connection<Packet> crowd = replicas.crowdConnectionTo(target);
+            if (crowd != null && !crowd.closed()) {
+                return crowd;
+            }
+        }
+        return replicas.connectionTo(target);
+    }
+
+    /** Asked as the request comes to the head of its connection's queue. */
+    private boolean mayLeave(Call call) {
+        if (call.isOver || call.isDeserted()) {
+            return false;
+        }
+        call.hasLeft = true;
+        return true;
     }
 
     /** A request that may wait says how long is left, and whether anyone still listens. */
@@ -288,6 +364,9 @@ final class CellRoute {
     }
 
     private void giveUp(Call call) {
+        if (call.via != null && !call.hasLeft) {
+            shed.add(Shed.CALLER_GONE);
+        }
         String why = "The cell " + cellName + " did not answer in time. " + call.obstacle;
         finish(new Envelope.Reply(cell, call.number, new Answer.Unavailable(why), null));
     }
@@ -312,6 +391,7 @@ final class CellRoute {
         }
         Call call = calls.remove(reply.call());
         if (call != null) {
+            call.isOver = true;
             call.done.accept(reply);
         }
     }
@@ -334,24 +414,40 @@ final class CellRoute {
         final long number;
         final Request request;
         final Envelope.@Nullable EventRange events;
+        final Manner manner;
         final Deadline deadline;
         final Consumer<Envelope.Reply> done;
         volatile @Nullable String sentTo;
         volatile @Nullable Connection<Packet> via;
         volatile boolean toldOfHangUp;
+        volatile boolean isOver;
+        /** Whether some replica may have it. */
+        volatile boolean hasLeft;
+
         volatile String obstacle = "Its leader is unknown, unreachable or slow.";
 
         Call(
                 long number,
                 Request request,
                 Envelope.@Nullable EventRange events,
+                Manner manner,
                 Deadline deadline,
                 Consumer<Envelope.Reply> done) {
             this.number = number;
+            this.manner = manner;
             this.request = request;
             this.events = events;
             this.deadline = deadline;
             this.done = done;
+        }
+
+        /** A renewal or an ending is still worth sending then. A query's admission would be for nobody. */
+        boolean isDeserted() {
+            return !hasLeft
+                    && (request instanceof Request.Submit
+                            || request instanceof Request.Quote
+                            || request instanceof Request.Get)
+                    && deadline.hungUp().getAsBoolean();
         }
 
         boolean mustTellOfHangUp() {

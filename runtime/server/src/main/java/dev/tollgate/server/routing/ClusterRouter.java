@@ -11,6 +11,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.replica.SharedRound;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Shed;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -92,6 +93,15 @@ public final class ClusterRouter {
 
     public Estate estate() {
         return known.estate();
+    }
+
+    public Shed.Counts shed() {
+        return switchboard.shed();
+    }
+
+    /** It may be wrong either way, so it serves only to order requests. */
+    public boolean knowsLeaseOf(String id) {
+        return switchboard.knowsLeaseOf(id);
     }
 
     public String site() {

@@ -34,6 +34,7 @@ public sealed interface Envelope {
      * @param events what to read from the history once the request, a sync, is done
      * @param seen the furthest that the sender has seen the cell commit
      * @param featureLevel the highest that the sender can run. Release 0.3.0 refuses a request without it.
+     * @param tellIfItWaits the sender wants a {@link Waits} for this submit. Release 0.5.0 skips it.
      */
     @JsonTypeName("Ask")
     record Ask(
@@ -42,7 +43,19 @@ public sealed interface Envelope {
             Request request,
             @Nullable EventRange events,
             @Nullable Commit seen,
-            int featureLevel) implements Envelope {
+            int featureLevel,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean tellIfItWaits)
+            implements Envelope {
+        public Ask(
+                int cell,
+                long call,
+                Request request,
+                @Nullable EventRange events,
+                @Nullable Commit seen,
+                int featureLevel) {
+            this(cell, call, request, events, seen, featureLevel, false);
+        }
+
         /** Whether its answer may be large, and is not urgent. */
         boolean isReport() {
             return events != null || request instanceof Request.ListQueries || request instanceof Request.ReadActivity;
@@ -64,6 +77,10 @@ public sealed interface Envelope {
             this(cell, call, answer, page, null, null);
         }
     }
+
+    /** Before the {@link Reply}, to a node that asked for it: the query has been planned, and waits for room. */
+    @JsonTypeName("Waits")
+    record Waits(int cell, long call) implements Envelope {}
 
     /** In place of a {@link Reply}, from a node that does not lead, or has stopped leading. */
     @JsonTypeName("Declined")

@@ -16,6 +16,7 @@ import dev.tollgate.replica.store.HistorySize;
 import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.transport.NodeConfig;
+import dev.tollgate.transport.Shed;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -45,6 +46,11 @@ public interface LocalReplica extends HistoryReader, AutoCloseable {
     /** Whether it has seen that a restore has given its cell a new generation. */
     default boolean isReplaced() {
         return false;
+    }
+
+    /** How many requests it has turned away for that reason. */
+    default long shed(Shed reason) {
+        return 0;
     }
 
     default Duty duty() {

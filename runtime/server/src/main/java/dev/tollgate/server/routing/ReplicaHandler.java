@@ -15,7 +15,9 @@ import dev.tollgate.server.usage.UsageRange;
 import io.vertx.core.buffer.Buffer;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +37,11 @@ final class ReplicaHandler {
             new BulkyMessages(Math.max(64 * MIB, Runtime.getRuntime().maxMemory() / 8));
     private final BulkyMessages reports = new BulkyMessages(32 * MIB);
 
-    /** Few, since renewals queue behind them. */
+    /** Few, since answers to renewals may queue behind them. */
     private final BulkyMessages answers = new BulkyMessages(16 * MIB);
+
+    /** For each open submit whose node wants to hear if it waits, by its asker's number. */
+    private final Map<Long, Runnable> notices = new ConcurrentHashMap<>();
 
     private volatile boolean hasServed;
 
@@ -67,6 +72,13 @@ final class ReplicaHandler {
             serveOnceIfOfNewLog(question.seen());
             back.send(new Envelope.Leads(
                     cell, name, true, replica.obstacle() == null ? committed() : null, replica.inForce()));
+        }
+    }
+
+    void tellThatItWaits(Request.Asker asker) {
+        Runnable notice = notices.remove(asker.number());
+        if (notice != null) {
+            notice.run();
         }
     }
 
@@ -126,8 +138,10 @@ final class ReplicaHandler {
             reply(ask, BulkyMessages.NO_ROOM, null, back);
             return;
         }
+        Runnable forgetNotice = keepNotice(ask, back);
         replica.request(ask.request(), answer -> {
             giveBack.run();
+            forgetNotice.run();
             noteServed(answer);
             if (answer instanceof Answer.Unavailable unavailable) {
                 back.send(new Envelope.Declined(cell, ask.call(), name, unavailable.why()));
@@ -138,6 +152,17 @@ final class ReplicaHandler {
                 reply(ask, answer, null, back);
             }
         });
+    }
+
+    private Runnable keepNotice(Envelope.Ask ask, WayBack back) {
+        Request.Asker asker =
+                ask.tellIfItWaits() && ask.request() instanceof Request.Submit submit ? submit.asker() : null;
+        if (asker == null) {
+            return () -> {};
+        }
+        Runnable notice = () -> back.send(new Envelope.Waits(cell, ask.call()));
+        notices.put(asker.number(), notice);
+        return () -> notices.remove(asker.number(), notice);
     }
 
     /** Tells a node that has taken this replica for the leader, if that was wrong. */

@@ -21,6 +21,7 @@ import dev.tollgate.transport.Mesh;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
+import dev.tollgate.transport.Shed;
 import dev.tollgate.transport.Tls;
 import dev.tollgate.worker.HeldProbes;
 import dev.tollgate.worker.SiteHealth;
@@ -58,7 +59,10 @@ public final class Switchboard implements Agent.Network {
 
     private final BulkyMessages unsent = new BulkyMessages(Math.max(64 << 20, HEAP_BYTES / 8));
 
-    private final RefusedIds refused = new RefusedIds(Math.min(16 << 20, HEAP_BYTES / 64));
+    private final LoadShedder.Memory memory = new LoadShedder.Memory(
+            new RecentIds(Math.min(16 << 20, HEAP_BYTES / 64)),
+            new RecentIds(Math.min(4 << 20, HEAP_BYTES / 128)),
+            new Shed.Counts());
     private final UpgradeReports reports = new UpgradeReports();
 
     private final OlderNodes olderNodes = new OlderNodes();
@@ -129,7 +133,8 @@ public final class Switchboard implements Agent.Network {
     }
 
     private CellRoute route(int index, Cell cell) {
-        return new CellRoute(index, cell.name(), likelyLeader(cell), new ReplicasOf(cell.name()), unsent, sightings);
+        return new CellRoute(
+                index, cell.name(), likelyLeader(cell), new ReplicasOf(cell.name()), unsent, sightings, memory);
     }
 
     Envelope.@Nullable InForce inForceAt(int cell) {
@@ -148,7 +153,7 @@ public final class Switchboard implements Agent.Network {
 
     /** Open queries that may wait under the new rules must not count as a backlog. */
     void tenantsChanged() {
-        routes.forEach(route -> route.throttle = new Throttle());
+        routes.forEach(route -> route.shedder.forgetOpenQueries());
     }
 
     /** Runs it now and then, on a loop. */
@@ -231,42 +236,20 @@ public final class Switchboard implements Agent.Network {
 
     /** Answers exactly once, on any thread, by the deadline. */
     public void ask(int cell, Request request, Estate estate, Deadline deadline, Consumer<Answer> done) {
-        CellRoute route = routes.get(cell);
-        // A query that may wait stays open for long, which says nothing about the cell's speed.
-        if (request instanceof Request.Submit submit
-                && estate.rulesOf(submit.query().tenant()).maxWaitS(submit.query()) == 0) {
-            askThrottled(route, submit, deadline, done);
-        } else {
-            route.call(request, null, deadline, reply -> done.accept(reply.answer()));
-        }
+        routes.get(cell).shedder.ask(request, estate, deadline, done);
     }
 
-    private void askThrottled(CellRoute route, Request.Submit submit, Deadline deadline, Consumer<Answer> done) {
-        Throttle throttle = route.throttle;
-        String tenant = submit.query().tenant();
-        long nowMs = Monotonic.millis();
-        boolean retry = refused.contains(submit.id(), nowMs);
-        if (!(retry ? throttle.enterAsRetry(tenant, nowMs) : throttle.enter(tenant, nowMs))) {
-            refused.add(submit.id(), nowMs);
-            done.accept(Answer.OVERLOADED.withPause(throttle.refused(retry, nowMs)));
-            return;
+    /** From the leader in this process. */
+    public void tellThatItWaits(Request.Asker asker) {
+        ReplicaHandler replica = desk;
+        if (replica != null) {
+            replica.tellThatItWaits(asker);
         }
-        route.call(submit, null, deadline, reply -> {
-            if (retry) {
-                throttle.leaveAsRetry(tenant, reply.answer(), nowMs, Monotonic.millis());
-            } else {
-                throttle.leave(tenant, reply.answer(), nowMs, Monotonic.millis());
-            }
-            if (Answer.OVERLOADED.equals(reply.answer())) {
-                refused.add(submit.id(), nowMs);
-            }
-            done.accept(reply.answer());
-        });
     }
 
     /** The page holds every event in the range that was committed before this call. */
     public void readEvents(int cell, Envelope.EventRange range, Deadline deadline, Consumer<Envelope.Reply> done) {
-        routes.get(cell).call(new Request.Sync(), range, deadline, done);
+        routes.get(cell).call(new Request.Sync(), range, CellRoute.Manner.AHEAD, deadline, done);
     }
 
     public void sendToCell(int cell, Message.Gossip gossip) {
@@ -326,6 +309,16 @@ public final class Switchboard implements Agent.Network {
     public @Nullable String clusterIdInUse() {
         String own = addressing.cluster();
         return own != null ? own : reports.clusterIdOf(peers.serving());
+    }
+
+    /** What this node has turned away or dropped, apart from its replica. */
+    public Shed.Counts shed() {
+        return memory.shed();
+    }
+
+    /** Whether a request about the ID would now pass every throttle, since this node has seen it hold a lease. */
+    boolean knowsLeaseOf(String id) {
+        return memory.passes().contains(id, Monotonic.millis());
     }
 
     public long openCalls() {
@@ -412,6 +405,8 @@ public final class Switchboard implements Agent.Network {
             routes.get(reply.cell()).finish(reply);
         } else if (envelope instanceof Envelope.Spare about) {
             spare.accept(about.message(), answer -> back.send(new Envelope.Spare(answer)));
+        } else if (envelope instanceof Envelope.Waits notice) {
+            routes.get(notice.cell()).waits(notice);
         } else if (envelope instanceof Envelope.Declined declined) {
             routes.get(declined.cell()).declined(declined);
         } else if (envelope instanceof Envelope.Leads hint) {
@@ -496,6 +491,12 @@ public final class Switchboard implements Agent.Network {
         public @Nullable Connection<Packet> bulkConnectionTo(String name) {
             NodeConfig.Peer peer = peers.named(name);
             return peer == null ? null : mesh.bulkTo(peer.mesh());
+        }
+
+        @Override
+        public @Nullable Connection<Packet> crowdConnectionTo(String name) {
+            NodeConfig.Peer peer = peers.named(name);
+            return peer == null ? null : mesh.crowdTo(peer.mesh());
         }
 
         @Override

@@ -4,8 +4,8 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.state.FairShare;
 
 /**
- * Refuses new queries at this node while a cell is behind, so that the excess costs the cell nothing, and renewals
- * queue behind little. Tenants that have little open are never the ones refused. One large batch, or an election at a modest rate, passes untouched.
+ * Refuses requests of one kind at this node while a cell is behind with them, so that the excess costs the cell nothing.
+ * Tenants that have little open are never the ones refused. One large batch, or an election at a modest rate, passes untouched.
  *
  * <p>The node may have a second's worth of the cell's answers open. While even the quickest answers are slow, they
  * have stood in a queue, and that allowance shrinks. Answers that are slow for their own reasons never shrink it.
@@ -85,7 +85,7 @@ final class Throttle {
         shares.giveBack(tenant, 1);
         if (answer instanceof Answer.Overloaded overloaded && !overloaded.cellsFault()) {
             refusedAtMs = nowMs;
-        } else {
+        } else if (!(answer instanceof Answer.Unavailable)) {
             decidedBySlot[Math.floorMod(slot, SLOTS_A_SECOND)]++;
             decidedInLastSecond++;
             quickestInSlotMs = Math.min(quickestInSlotMs, nowMs - enteredMs);

@@ -9,8 +9,8 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RequestBodyTest {
-    private final Room.Kinds rooms =
-            new Room.Kinds(new Room(8000), new Room(8000), new Room(8000), new Room(1), new Room(1), new Room(1));
+    private final Room.Kinds rooms = new Room.Kinds(
+            new Room(8000), new Room(8000), new Room(8000), new Room(8000), new Room(1), new Room(1), new Room(1));
 
     @Test
     void oneTenantsStalledBodiesLeaveRoomForAnothers() {
@@ -35,8 +35,40 @@ class RequestBodyTest {
         assertThat(arrived("no token", 200).take()).hasSize(200);
     }
 
+    @Test
+    void queriesThatFillTheirRoomLeaveThatOfRenewals() {
+        String padding = " ".repeat(7000);
+        batch("{'ops':[{'op':'submit','qu", "ery':{}}]}" + padding);
+
+        assertThatThrownBy(() -> batch("{'ops':[{'op':'get','id':'a'}]}" + padding))
+                .isInstanceOf(HttpRefusal.class);
+        assertThat(batch("{'ops':[{'op':'renew','id':'query'}]}" + padding).isAboutLeases())
+                .isTrue();
+    }
+
+    @Test
+    void aBatchThatOnlyLookedLikeRenewalsGivesTheirRoomBack() {
+        RequestBody disguised = batch(" ".repeat(7000));
+        disguised.countOps(1, false);
+
+        assertThat(disguised.isAboutLeases()).isFalse();
+        assertThat(batch(" ".repeat(7000)).isAboutLeases()).isTrue();
+    }
+
+    private RequestBody batch(String... chunks) {
+        RequestBody body = new RequestBody(endpoint(Endpoint.Cargo.OPS), rooms, "no token");
+        for (String chunk : chunks) {
+            body.add(Buffer.buffer(chunk.replace('\'', '"')));
+        }
+        return body;
+    }
+
+    private static Endpoint endpoint(Endpoint.Cargo cargo) {
+        return new Endpoint("POST", "/", Authenticator.Access.OPEN, Limits.QUERY_BYTES, exchange -> {}).carrying(cargo);
+    }
+
     private RequestBody arrived(String caller, int bytes) {
-        RequestBody body = new RequestBody(Limits.QUERY_BYTES, rooms, caller);
+        RequestBody body = new RequestBody(endpoint(Endpoint.Cargo.OTHER), rooms, caller);
         body.add(Buffer.buffer(new byte[bytes]));
         return body;
     }

@@ -29,7 +29,7 @@ class RetriesAfterOverloadTest {
 
     @Test
     void newQueriesWaitAsUsualFiveSecondsAfterTenTimesThePeak() {
-        play(new RefusedIds(16 << 20));
+        play(new RecentIds(16 << 20));
 
         assertThat(lateRefusals).isZero();
         assertThat(longestLateWaitMs).isLessThan(PATH_MS + 100);
@@ -37,21 +37,21 @@ class RetriesAfterOverloadTest {
 
     @Test
     void theOldRetriesUseMostOfWhatNewQueriesLeave() {
-        play(new RefusedIds(16 << 20));
+        play(new RecentIds(16 << 20));
 
         assertThat(decidedLate).isGreaterThan(10_000 * PEAK_PER_MS * 8 / 10);
     }
 
     @Test
     void theOldRetriesComeFarLessOftenThanOnceASecond() {
-        play(new RefusedIds(16 << 20));
+        play(new RecentIds(16 << 20));
 
         assertThat(sentLate / 10).isLessThan(due.size() / 4);
     }
 
     @Test
     void aNodeThatCannotTellRetriesStaysOverloaded() {
-        play(new RefusedIds(Integer.BYTES));
+        play(new RecentIds(Integer.BYTES));
 
         assertThat(lateRefusals).isGreaterThan(5000);
     }
@@ -91,7 +91,7 @@ class RetriesAfterOverloadTest {
 
     @Test
     void noNewIdPassesForARefusedOneInAFullTable() {
-        RefusedIds refused = new RefusedIds(4096);
+        RecentIds refused = new RecentIds(4096);
         IntStream.range(0, 100_000).forEach(id -> refused.add("q" + id + "@fra", 0));
 
         assertThat(IntStream.range(100_000, 1_100_000).filter(id -> refused.contains("q" + id + "@fra", 0)))
@@ -101,7 +101,7 @@ class RetriesAfterOverloadTest {
     }
 
     /** The figures are of the 10 s that begin 5 s after the surge. */
-    private void play(RefusedIds refused) {
+    private void play(RecentIds refused) {
         long lateMs = SURGE_ENDS_MS + 5000;
         for (long ms = 0; ms < lateMs + 10_000; ms++) {
             for (int fresh = ms >= 5000 && ms < SURGE_ENDS_MS ? 10 * PEAK_PER_MS : PEAK_PER_MS / 2;
@@ -129,7 +129,7 @@ class RetriesAfterOverloadTest {
         }
     }
 
-    private boolean send(Call call, RefusedIds refused, long ms) {
+    private boolean send(Call call, RecentIds refused, long ms) {
         boolean retry = refused.contains(call.id, ms);
         if (retry ? throttle.enterAsRetry("t", ms) : throttle.enter("t", ms)) {
             return atTheCell.add(new Call(call.id, call.firstSentMs, ms, retry));
