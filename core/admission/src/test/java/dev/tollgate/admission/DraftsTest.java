@@ -143,7 +143,7 @@ class DraftsTest implements Outbox {
         Verdict before = context.pricing().plan(due.get(1).query, 1, context.states());
         drafts.begin(due, Intake.TURN);
         ams.addBooked(100_000, 0);
-        due.forEach(attempt -> context.pricing().planned(attempt.query, 1, before, 20));
+        due.forEach(attempt -> context.pricing().planned(attempt.query, 1, before, new int[] {ams.index}, 20));
         drafts.finish();
         ams.addBooked(-100_000, 0);
         assertThat(drafts.standing(1).verdict()).isEqualTo(before);
@@ -165,7 +165,7 @@ class DraftsTest implements Outbox {
         for (int second = 0; second < 20; second++) {
             for (Attempt attempt : traffic) {
                 Verdict verdict = context.pricing().plan(attempt.query, 1, context.states());
-                context.pricing().planned(attempt.query, 1, verdict, second);
+                context.pricing().planned(attempt.query, 1, verdict, new int[] {ams.index}, second);
             }
             context.pricing().advance(context.states(), second);
         }

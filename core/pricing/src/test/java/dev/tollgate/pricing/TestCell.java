@@ -11,6 +11,7 @@ import dev.tollgate.placement.Verdict;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.stream.Stream;
 
 /** One cell's prices and the estate that they fill, with decisions that take no time. */
 final class TestCell implements AvailableCapacity {
@@ -37,7 +38,7 @@ final class TestCell implements AvailableCapacity {
 
     Verdict submit(Query query, double runsS) {
         Verdict verdict = quote(query);
-        pricing.planned(query, query.value(), verdict, nowS);
+        pricing.planned(query, query.value(), verdict, reservedBy(verdict), nowS);
         if (verdict instanceof Verdict.Place place) {
             Placement placement = place.admission().placement();
             reserve(placement, 1);
@@ -86,5 +87,16 @@ final class TestCell implements AvailableCapacity {
     private void reserve(Placement placement, int sign) {
         placement.reserved().millicores().forEach((name, amount) -> used[estate.resourceIndex(name)] += sign * amount);
         placement.reserved().kbps().forEach((name, amount) -> used[estate.resourceIndex(name)] += sign * amount);
+    }
+
+    private int[] reservedBy(Verdict verdict) {
+        if (!(verdict instanceof Verdict.Place place)) {
+            return new int[0];
+        }
+        Placement.Reserved reserved = place.admission().placement().reserved();
+        return Stream.of(reserved.millicores(), reserved.kbps(), reserved.thousandths())
+                .flatMap(amounts -> amounts.keySet().stream())
+                .mapToInt(estate::resourceIndex)
+                .toArray();
     }
 }

@@ -109,7 +109,7 @@ final class Earmarks {
 
     /** Meets the shortfalls that the resource now can, and fails those that no loan or recall could meet. */
     void review(ResourceState resource) {
-        List<Shortfall> line = shortfalls.isEmpty() ? null : shortfalls.remove(resource.index);
+        List<Shortfall> line = resource.lacking() == 0 ? null : shortfalls.remove(resource.index);
         if (line == null) {
             return;
         }

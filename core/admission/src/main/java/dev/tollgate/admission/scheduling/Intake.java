@@ -106,6 +106,8 @@ public final class Intake {
     private int size;
     private long queued;
     private int busyLanes;
+    /** No query that awaits its first plan came before this. */
+    private long noneBefore = Timeline.NEVER;
 
     Intake(Timeline time) {
         this.time = time;
@@ -214,11 +216,14 @@ public final class Intake {
         busyLanes += Long.signum(lane.queued);
         queued += change * estimate(attempt);
         size += change;
+        if (change > 0 && !attempt.wasPlanned()) {
+            noneBefore = Math.min(noneBefore, attempt.arrivedAt);
+        }
     }
 
     /** A late queue is its tenant's fault if it would be late with the leader to itself, or is most of the backlog. */
     boolean isOverloaded(String tenant) {
-        Lane lane = lanes.get(tenant);
+        Lane lane = mayBeLate() ? lanes.get(tenant) : null;
         return lane != null
                 && delay(lane) > MAX_DELAY
                 && (lane.arrivals.size() * lane.timePerPlan > MAX_DELAY
@@ -226,7 +231,7 @@ public final class Intake {
     }
 
     Set<String> overloadedTenants() {
-        return longestDelay() <= MAX_DELAY
+        return !mayBeLate() || longestDelay() <= MAX_DELAY
                 ? Set.of()
                 : lanes.keySet().stream().filter(this::isOverloaded).collect(Collectors.toUnmodifiableSet());
     }
@@ -239,7 +244,12 @@ public final class Intake {
                 longest = Math.max(longest, delay(lane));
             }
         }
+        noneBefore = time.now() - longest;
         return longest;
+    }
+
+    private boolean mayBeLate() {
+        return noneBefore < time.now() - MAX_DELAY;
     }
 
     private long delay(Lane lane) {

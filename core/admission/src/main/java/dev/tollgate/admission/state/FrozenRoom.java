@@ -15,17 +15,10 @@ public final class FrozenRoom implements Room {
     public FrozenRoom(ResourceStates live) {
         ledger = live.ledger();
         states = live.freeze();
-        List<ResourceState> sitesAndLinks = live.sitesAndLinks();
-        aboveFloors = new long[sitesAndLinks.get(sitesAndLinks.size() - 1).index + 1];
-        for (ResourceState state : sitesAndLinks) {
-            aboveFloors[state.index] = live.aboveFloors(state.index);
-            List<ResourceState> ofSite = live.poolsOf(state);
-            if (!ofSite.isEmpty()) {
-                pools.put(
-                        state.index,
-                        ofSite.stream().map(pool -> states[pool.index]).toList());
-            }
-        }
+        aboveFloors = live.spareDemand().totals();
+        live.pools()
+                .forEach((site, ofSite) -> pools.put(
+                        site, ofSite.stream().map(pool -> states[pool.index]).toList()));
     }
 
     @Override

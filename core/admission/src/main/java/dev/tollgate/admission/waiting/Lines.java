@@ -14,6 +14,8 @@ import dev.tollgate.model.Quota;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Resource;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -61,11 +63,8 @@ final class Lines {
         }
     }
 
-    /** A resource, with the least that it has had since it was last reviewed. */
+    /** A resource's offers. */
     private static final class Watch {
-        long free;
-        long unreserved;
-
         @Nullable
         Offer toOwnLine;
 
@@ -83,7 +82,14 @@ final class Lines {
     /** Likewise for each named resource, by its name. */
     private final Map<String, WaitingLine> anyStock = new HashMap<>();
 
-    private final List<Watch> watches = new ArrayList<>();
+    private final Map<Integer, Watch> watches = new HashMap<>();
+    /** Those that have had a line of their own. */
+    private final BitSet lined = new BitSet();
+
+    // By resource, the least that it has had since it was last reviewed. Every change is, so these are flat.
+    private long[] leastFree = {};
+    private long[] leastUnreserved = {};
+
     private final Set<Offer> offers = new LinkedHashSet<>();
     private final Set<Offer> paused = new LinkedHashSet<>();
     /** The queries that an offer has woken, until they are decided or wait again. */
@@ -142,13 +148,15 @@ final class Lines {
         Watch watch = watchOf(state);
         if (watch.toOwnLine == null) {
             watch.toOwnLine = new Offer(new WaitingLine(turns), state);
+            lined.set(state.index);
         }
         WaitingLine line = watch.toOwnLine.line;
         // Lacking one unit usually means only that the resource is full. Of max_running, it is all that a query needs.
         long ifFull = Quota.of(state.resource().name()) == Quota.RUNNING ? 1 : state.capacity() / 100 + 1;
         line.add(attempt, holds.freeFor(attempt, state) + (missing > 1 ? missing / 2 : ifFull));
-        watch.free = Math.min(watch.free, state.free());
-        watch.unreserved = Math.min(watch.unreserved, state.unreserved());
+        makeRoomFor(state);
+        leastFree[state.index] = Math.min(leastFree[state.index], state.free());
+        leastUnreserved[state.index] = Math.min(leastUnreserved[state.index], state.unreserved());
         return line;
     }
 
@@ -189,27 +197,30 @@ final class Lines {
 
     /** Offers what has fallen free. Cores at a site that had plenty are no news to queries that could go anywhere. */
     void review(ResourceState state) {
-        Watch watch = watchOf(state);
+        makeRoomFor(state);
         long free = state.free();
         long unreserved = state.unreserved();
-        if (free > watch.free || unreserved > watch.unreserved) {
-            boolean wanted = watch.toOwnLine != null && open(watch.toOwnLine);
-            WaitingLine anywhere = lineOfAnySite(state);
-            if (anywhere != null && (wanted || free > 2 * watch.free || unreserved > 2 * watch.unreserved)) {
-                watch.toAnySite = watch.toAnySite == null ? new Offer(anywhere, state) : watch.toAnySite;
+        long wasFree = leastFree[state.index];
+        long wasUnreserved = leastUnreserved[state.index];
+        if (free > wasFree || unreserved > wasUnreserved) {
+            Offer own = lined.get(state.index) ? watchOf(state).toOwnLine : null;
+            boolean wanted = own != null && open(own);
+            if ((wanted || free > 2 * wasFree || unreserved > 2 * wasUnreserved)
+                    && state.resource().kind() == Resource.Kind.COMPUTE) {
+                Watch watch = watchOf(state);
+                watch.toAnySite = watch.toAnySite == null ? new Offer(anySite, state) : watch.toAnySite;
                 open(watch.toAnySite);
             }
         }
-        watch.free = free;
-        watch.unreserved = unreserved;
+        leastFree[state.index] = free;
+        leastUnreserved[state.index] = unreserved;
     }
 
-    private @Nullable WaitingLine lineOfAnySite(ResourceState state) {
-        Resource resource = state.resource();
-        if (resource.kind() == Resource.Kind.NAMED) {
-            return anyStock.get(NamedResources.nameIn(resource.name()));
+    private void makeRoomFor(ResourceState state) {
+        if (state.index >= leastFree.length) {
+            leastFree = Arrays.copyOf(leastFree, states.count());
+            leastUnreserved = Arrays.copyOf(leastUnreserved, states.count());
         }
-        return resource.kind() == Resource.Kind.COMPUTE ? anySite : null;
     }
 
     private boolean open(Offer offer) {
@@ -293,9 +304,6 @@ final class Lines {
     }
 
     private Watch watchOf(ResourceState state) {
-        while (watches.size() <= state.index) {
-            watches.add(new Watch());
-        }
-        return watches.get(state.index);
+        return watches.computeIfAbsent(state.index, index -> new Watch());
     }
 }

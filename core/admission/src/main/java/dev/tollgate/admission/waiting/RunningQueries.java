@@ -35,6 +35,9 @@ final class RunningQueries {
     /** A new leader takes up so many of its predecessors' queries at once, and as many in each sweep. No promise rests on them. */
     static final int INHERITED_AT_ONCE = 10_000;
 
+    /** Many are listed together, since the lists are then in the cache. The shortest queries have ended by then. */
+    private static final int MOST_UNLISTED = 4096;
+
     private static final class Running {
         final String tenant;
         final double value;
@@ -92,6 +95,7 @@ final class RunningQueries {
     private final Timeline time;
     private final LiveLeases leases;
     private final Map<String, Running> running = new HashMap<>();
+    private final List<Running> unlisted = new ArrayList<>();
     private final Queue<HeldLease> inherited;
 
     /** By the resource's name, since a move changes its index. */
@@ -129,9 +133,19 @@ final class RunningQueries {
 
     private void add(String id, Running query) {
         running.put(id, query);
-        for (int resource : query.claims.resources()) {
-            unsummedUseOf(resource).list(query);
+        unlisted.add(query);
+        if (unlisted.size() >= MOST_UNLISTED) {
+            listAll();
         }
+    }
+
+    private void listAll() {
+        for (Running query : unlisted) {
+            for (int resource : query.claims.resources()) {
+                unsummedUseOf(resource).list(query);
+            }
+        }
+        unlisted.clear();
     }
 
     /** Returns its tenant, if it was running. */
@@ -151,6 +165,7 @@ final class RunningQueries {
     }
 
     private Use useOf(int resource) {
+        listAll();
         Use use = unsummedUseOf(resource);
         for (Running query : use.unsummed) {
             for (int claim = 0; claim < query.claims.size(); claim++) {

@@ -108,16 +108,16 @@ final class FillingPrices implements Pricing {
     }
 
     @Override
-    public void planned(Query query, double value, Verdict verdict, double nowS) {
+    public void planned(Query query, double value, Verdict verdict, int[] claimed, double nowS) {
         if (!isFilling()) {
-            real.planned(query, value, verdict, nowS);
+            real.planned(query, value, verdict, claimed, nowS);
         } else if (verdict instanceof Verdict.Place place) {
             double merged = cell.clients.merged();
             Decision.Admission all = place.admission();
             Verdict part =
                     new Verdict.Place(new Decision.Admission(all.id(), all.placement(), all.cost() / merged, value));
             for (int times = (int) Math.ceil(REMEMBERED * merged - dice.nextDouble()); times > 0; times--) {
-                real.planned(query, value, part, nowS);
+                real.planned(query, value, part, claimed, nowS);
             }
         }
     }

@@ -84,7 +84,7 @@ final class StandInReport {
         lives.stream()
                 .collect(groupingBy(Life::cause, TreeMap::new, toList()))
                 .forEach((cause, met) -> line(
-                        "  %-28s %6.2f%% %7.0f %7.0f %5.0f%%",
+                        "  %-40s %6.2f%% %7.0f %7.0f %5.0f%%",
                         cause,
                         100.0 * met.size() / lives.size(),
                         waitMs(met, 0.5),

@@ -17,6 +17,7 @@ final class Tally {
         /** The worst that it met. */
         Tracer.Step worst = Tracer.Step.BOOKED;
 
+        int falls;
         boolean awaitedLoan;
         boolean retried;
         boolean refused;
@@ -30,6 +31,7 @@ final class Tally {
             switch (step) {
                 case BOOKED -> firstBookedAt = firstBookedAt == 0 ? now : firstBookedAt;
                 case AWAITS_LOAN, AWAITS_QUOTA_LOAN, AWAITS_RECALL -> awaitedLoan = true;
+                case FELL_THROUGH -> falls++;
                 default -> {}
             }
         }
@@ -40,7 +42,7 @@ final class Tally {
                 case AWAITS_LOAN -> "site or link loan";
                 case AWAITS_QUOTA_LOAN -> "quota loan";
                 case AWAITS_RECALL -> "recall";
-                case FELL_THROUGH -> "planned again";
+                case FELL_THROUGH -> "planned again " + (falls > 2 ? "3 times or more" : falls == 2 ? "twice" : "once");
                 case WAITS -> "held for news";
             };
             return retried ? "429 or 503" : refused ? "refused, " + cause : cause;

@@ -88,7 +88,10 @@ final class Submissions {
             plans++;
             Verdict verdict = planner.plan(query, query.value(), usage);
             if (plans == 1) {
-                pricing.planned(query, query.value(), verdict, clock.lastS());
+                Claims claims = verdict instanceof Verdict.Place place
+                        ? Transaction.claimsOf(estate, query, place.admission())
+                        : Claims.NONE;
+                pricing.planned(query, query.value(), verdict, claims.resources(), clock.lastS());
             }
             if (verdict instanceof Verdict.Place place) {
                 book(place.admission());
