@@ -28,6 +28,29 @@ Before its first byte over a link with a price, the reader's relay claims its si
 
 The interleavings are those of single records in one log, so there is no Spin model. The simulation's `AllowancesArePaid` and its three checks of budgets cover them, with relays that repeat and restart.
 
+### Bytes that are sent again
+
+The first design left these on no bill ([NEW3160](bugs/bug-NEW3160-bytes-sent-again-are-unbilled.md)). The old limits still say how much a query may retry. Money is now a second count, which excuses nothing:
+
+1. Each request tells its senders how many bytes its route has paid for. A sender counts what it has sent on that route, or is about to, and refuses a read that would pass it. It says how large the read is, and what it has carried.
+2. The reader's relay claims what is lacking, under the name of its first claim, and asks again. A retry that fits the margin needs no claim. Reads that wait together share one.
+3. A later claim gives its sum so far, and the ledger bills the difference. So a repeat, a late copy or a lost answer costs nothing. It is paid whole or refused, and a budget that cannot be reached gives 503, not 402.
+
+Three things were not obvious.
+
+- **A site's routes share one allowance.** With two equal routes, the links' limits add up to 1.875 times the input, and the claim pays for 1.25. So the reader's relay deals the paid bytes out by share, gives a route that lacks some all that is left, and takes back what senders have said they did not use.
+- **After a cut, a sender may still hold the broken read open,** and count all of it. The retry would pay for gigabytes that are never sent. So each request names the reads that were given up, and the sender stops those first.
+- **A count for each link was wrong.** A route whose links are all shared with another could use that one's bytes, which were then dealt out again.
+
+A read that goes on after a change of certificates is never refused. Its losses count, so the next read pays for them. If a link's price changes between two later claims, the second prices the whole sum anew.
+
+| option that lost, by argument | why |
+| --- | --- |
+| Bill the allowance for faults in the first claim, or at the first fault. | It more than doubles a bill, for bytes that few send. |
+| The reader's relay gives back nothing of a broken read. | A read of 10 GB that breaks at once would be billed twice. |
+| Senders report afterwards. | A reader that leaves before the answer hears no report, and the money would be spent before it is claimed. |
+| Claim in growing lumps, for fewer commits. | It bills bytes that are never sent, and can refuse a retry that the budget could pay for. |
+
 ### Two releases
 
 At level 4 no claim can be logged. A node of this release answers with a provisional grant, and one of 0.5.0 with 404. The relay then reads on, as it did before, and asks again with each read, so it claims once the level has risen.
@@ -51,7 +74,6 @@ All by argument.
 
 - A query that reads over a priced link is billed a quarter more, and 256 KiB for each site, whether it reads that or not. Its first read at each site waits for a commit.
 - A restart of the reader's relay fails its queries, and a move or a shrink pays again for unread bytes.
-- Bytes that are sent again are still unbilled: [NEW3160](bugs/bug-NEW3160-bytes-sent-again-are-unbilled.md).
 - Spark's `maxUsd` adds up its stages' planned bills. Each stage's margin keeps within what those leave, but the next stage does not know of it.
 
 **The aim was fewer lines, and it was missed.** The estimate was 300 lines out and 120 in. It left out borrowing a budget, the partial margin and the event.

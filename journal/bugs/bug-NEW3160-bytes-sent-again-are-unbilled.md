@@ -1,15 +1,19 @@
 # NEW3160. Bytes that a relay sends again are on no bill
 
-Status: open
+Status: fixed
 
-**Found by** a model, while it built [claims](../claimed-allowances.md). It is the stated cost of [KN44](bug-KN44-honest-retry-gets-402.md), and of the allowance for faults.
+**Found by** a model, while it built [claims](../claimed-allowances.md). A query read its file, and then asked for it again from the second byte. The relay took that for a resumed read, and sent up to one allowance again for nothing.
+Faults added as much to each link, and a reader that kept leaving could use a whole margin that no budget had paid for.
 
-A query reads its file, and then asks for it again from the second byte. The relay takes that for a resumed read, and sends up to one allowance again for nothing.
-Reads that a fault breaks add up to one allowance and 32 MiB to each link. The reader gains no data by either, but the links carry bytes that no budget sees.
+**Cause.** Only a sender knows what its link has carried, and only the reader's relay knew what had been paid.
 
-**Cause.** A relay cannot tell how much of what it sent has reached its reader, and an honest retry must not be refused.
+**Fix.** [Each request tells its senders what is paid](../claimed-allowances.md#bytes-that-are-sent-again), and a sender says what is lacking. The reader's relay claims just that, and asks again.
 
-**Weighed,** by argument. To bill this in the first claim would more than double every query's bill, for bytes that few send. A second claim at the first fault would do that to every query that meets one.
-A claim for just the bytes of each retry would be right for resumed reads, at a commit each. For faults it needs the senders' counts, and a sender has no token.
+**Tests.** `AllowanceAfterFaultsTest.bytesThatAreSentTwiceFitWhatWasBilled`, `PaidBytesTest`, `RelayMoneyIT`, `AllowanceClaimsTest`.
 
-**Expected failure.** `AllowanceAfterFaultsTest.bytesThatAreSentTwiceFitWhatWasBilled`.
+## What cannot be cured
+
+A sender that loses its count starts again from the bytes that were delivered. So bytes that had crossed its link and never arrived are forgotten, and what was paid for them can be used once more.
+That takes a restart of that relay, or 20,000 other queries' reads there while this one has none open. Delivered bytes are never forgotten.
+
+After a crash nobody knows how many were on their way. One could only bill a guess, or have each chunk wait for a durable write. We chose to bill no byte that may not have been sent.

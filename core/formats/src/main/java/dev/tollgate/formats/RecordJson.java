@@ -46,6 +46,7 @@ final class RecordJson {
     private static final byte[] BILLED = literal(",'billed_usd':");
     private static final byte[] REPLACEMENTS = literal(",'replacements':");
     private static final byte[] SITES = literal(",'sites':");
+    private static final byte[] CLAIMED = literal(",'claimed_usd':");
     private static final byte[] REJECT = literal(",'decision':'reject','reason':");
     private static final byte[] RETRYABLE = literal(",'retryable':true");
     private static final byte[] NOT_RETRYABLE = literal(",'retryable':false");
@@ -151,6 +152,9 @@ final class RecordJson {
             out.raw(LINE).text(line.first()).raw(BILLED).number(line.billedUsd());
             out.raw(REPLACEMENTS).whole(line.replacements());
             out.raw(SITES).texts(line.sites()).raw('}');
+        }
+        if (lease.claimedUsd() != null) {
+            out.raw(CLAIMED).number(lease.claimedUsd());
         }
         out.raw('}');
     }

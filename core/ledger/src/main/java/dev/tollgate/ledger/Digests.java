@@ -68,7 +68,13 @@ final class Digests {
     private static long ofTransfer(Transfer transfer) {
         long own = of(transfer.microUsd(), transfer.fromMs(), transfer.fromDateMs(), transfer.lengthMs());
         for (Transfer.Claim claim : Objects.requireNonNullElse(transfer.claims(), List.<Transfer.Claim>of())) {
-            own = of(own, claim.site().hashCode(), claim.run(), Double.hashCode(claim.margin()), claim.microUsd());
+            own = of(
+                    own,
+                    claim.site().hashCode(),
+                    claim.run(),
+                    Double.hashCode(claim.margin()),
+                    claim.microUsd(),
+                    claim.resentMicroUsd());
         }
         Transfer.Line line = transfer.line();
         return line == null

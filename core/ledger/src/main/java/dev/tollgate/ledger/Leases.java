@@ -181,7 +181,10 @@ final class Leases {
                 ? null
                 : new Lease.Resumed(last.holder(), Math.max(0, last.aloneAtMs() - clockMs) / 1000.0);
         Transfer.Line line = held.transfer == null ? null : held.transfer.line();
-        return new Lease(Lease.State.HELD, safeMs / 1000.0, List.of(), resumed, line == null ? null : line.view());
+        Double claimedUsd =
+                held.transfer == null || held.transfer.claims() == null ? null : held.transfer.claimedMicroUsd() / 1e6;
+        return new Lease(
+                Lease.State.HELD, safeMs / 1000.0, List.of(), resumed, line == null ? null : line.view(), claimedUsd);
     }
 
     List<Snapshot.HeldLease> stored() {

@@ -117,22 +117,31 @@ final class QueryManager {
 
     private Outcome claim(String id, Transfer.Claim claim) {
         Leases.Held held = leaseManager.live(id);
-        if (held == null || held.transfer == null || held.transfer.claimAt(claim.site()) != null) {
+        if (held == null || held.transfer == null) {
             return leaseManager.read(id);
         }
+        Transfer.Claim before = held.transfer.claimAt(claim.site());
+        if (before == null
+                ? claim.resentMicroUsd() != 0
+                : before.run() != claim.run() || before.resentMicroUsd() >= claim.resentMicroUsd()) {
+            return leaseManager.read(id);
+        }
+        long microUsd = before == null ? claim.microUsd() : claim.resentMicroUsd() - before.resentMicroUsd();
         Query query = requireNonNull(leaseManager.decided(held).query());
-        if (claim.microUsd() < 0 || claim.microUsd() > held.transfer.leftUnderTheCaps(query, accounts.estate())) {
+        if (microUsd < 0 || microUsd > held.transfer.leftUnderTheCaps(query, accounts.estate())) {
             return new Outcome.Refused("it would take the bill above a cap");
         }
-        Claims bill = TenantClaims.ofBill(accounts.estate(), tenantOf(query), claim.microUsd());
+        Claims bill = TenantClaims.ofBill(accounts.estate(), tenantOf(query), microUsd);
         String obstacle = accounts.obstacle(bill, Claims.NONE);
         if (obstacle != null) {
             return new Outcome.Refused(obstacle);
         }
         spending.add(bill, events.timeMs());
-        held.transfer = held.transfer.with(claim);
+        Transfer.Claim now = before == null ? claim : before.withResent(claim.resentMicroUsd());
+        held.transfer = held.transfer.with(now);
+        Double resentUsd = before == null ? null : now.resentMicroUsd() / 1e6;
         events.write(
-                (seq, time) -> new Event.Claim(seq, time, id, claim.site(), claim.margin(), claim.microUsd() / 1e6));
+                (seq, time) -> new Event.Claim(seq, time, id, now.site(), now.margin(), microUsd / 1e6, resentUsd));
         leaseManager.changed(held.stored());
         return leaseManager.found(held, false);
     }

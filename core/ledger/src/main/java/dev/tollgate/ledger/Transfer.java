@@ -33,8 +33,17 @@ public record Transfer(
      * @param run names the count that the relay keeps of this query's bytes. A relay that has lost its count has another.
      * @param margin from 0 to 1, the share of the margin that it won
      * @param microUsd what that added to the bill
+     * @param resentMicroUsd what bytes that were sent again have added since. It only grows, so a repeat adds nothing.
      */
-    public record Claim(String site, long run, double margin, long microUsd) {}
+    public record Claim(String site, long run, double margin, long microUsd, long resentMicroUsd) {
+        public Claim(String site, long run, double margin, long microUsd) {
+            this(site, run, margin, microUsd, 0);
+        }
+
+        public Claim withResent(long inAllMicroUsd) {
+            return new Claim(site, run, margin, microUsd, inAllMicroUsd);
+        }
+    }
 
     /** The stored form of {@link Lease.Line}. */
     public record Line(String first, long billedMicroUsd, long replacements, List<String> sites) {
@@ -90,8 +99,10 @@ public record Transfer(
                 microUsd, fromMs, fromDateMs, lengthMs, before.after(replaced.placement(), billedMicroUsd), claims);
     }
 
+    /** In the place of that site's earlier one. */
     Transfer with(Claim claim) {
-        List<Claim> all = Stream.concat(allClaims(), Stream.of(claim)).toList();
+        List<Claim> all = Stream.concat(allClaims().filter(other -> !other.site.equals(claim.site)), Stream.of(claim))
+                .toList();
         return new Transfer(microUsd, fromMs, fromDateMs, lengthMs, line, all);
     }
 
@@ -102,8 +113,13 @@ public record Transfer(
     /** What claims may still add to the bill, under the query's {@code max_usd} and its tenant's {@code max_query_usd}. */
     public long leftUnderTheCaps(Query query, Estate estate) {
         Double capUsd = estate.rulesOf(query.tenant()).capBill(query).maxUsd();
-        double claimed = allClaims().mapToDouble(Claim::microUsd).sum();
-        return capUsd == null ? Long.MAX_VALUE : (long) Math.max(0, capUsd * 1e6 - microUsd - claimed);
+        return capUsd == null ? Long.MAX_VALUE : (long) Math.max(0, capUsd * 1e6 - microUsd - claimedMicroUsd());
+    }
+
+    double claimedMicroUsd() {
+        return allClaims()
+                .mapToDouble(claim -> (double) claim.microUsd + claim.resentMicroUsd)
+                .sum();
     }
 
     private Stream<Claim> allClaims() {

@@ -39,6 +39,31 @@ class ClaimedAllowancesTest {
     }
 
     @Test
+    void bytesThatAreSentAgainAreBilledOnceToTheSameRunAndWithinTheLimits() {
+        for (var limit : List.of(
+                TenantLimit.named("default").maxDailyUsd(1.5),
+                TenantLimit.named("default").maxQueryUsd(1.5))) {
+            TwoCells cells = withQuery(limit);
+            cells.apply(resent(1, 50_000));
+            cells.apply(claim("fra", 1, 1, 250_000));
+            List.of(resent(1, 100_000), resent(1, 100_000), resent(1, 60_000), resent(2, 200_000))
+                    .forEach(cells::apply);
+
+            assertThat(cells.apply(resent(1, 250_001))).isInstanceOf(Outcome.Refused.class);
+            Outcome.Found last = (Outcome.Found) cells.apply(resent(1, 250_000));
+            assertThat(last.record().lease().claimedUsd()).isEqualTo(0.5);
+            assertThat(cells.history.events())
+                    .filteredOn(Event.Claim.class::isInstance)
+                    .extracting(event -> ((Event.Claim) event).usd())
+                    .containsExactly(0.25, 0.1, 0.15);
+        }
+    }
+
+    private static Entry resent(long run, long inAllMicroUsd) {
+        return new Entry.ClaimAllowance("q", new Transfer.Claim("fra", run, 1, 250_000, inAllMicroUsd));
+    }
+
+    @Test
     void aLeaseThatHasEndedIsNotBilled() {
         TwoCells cells = withQuery(TenantLimit.named("default"));
         cells.apply(new Entry.Cancel("q"));

@@ -60,6 +60,7 @@ public final class Allowances {
     private final Map<String, Limit> bySite = new HashMap<>();
     private final Map<String, Map<String, Limit>> bySiteAndLink = new HashMap<>();
     private final Map<String, Limit> byLink = new HashMap<>();
+    private final Map<String, Map<List<String>, Double>> bytesBySiteAndRoute = new HashMap<>();
     private final double scale;
 
     /** One byte stands for {@code scale}. */
@@ -83,6 +84,20 @@ public final class Allowances {
     /** By link, what may cross it on the way to that site. */
     public Map<String, Limit> linksTo(String site) {
         return bySiteAndLink.getOrDefault(site, Map.of());
+    }
+
+    /** By route from another site, its share of the bytes that were declared for that site. */
+    public Map<List<String>, Double> sharesAt(String site) {
+        Map<List<String>, Double> shares = new HashMap<>(bytesBySiteAndRoute.getOrDefault(site, Map.of()));
+        shares.replaceAll((route, bytes) -> bytes > 0 ? bytes / atSite(site).declared : 0);
+        return shares;
+    }
+
+    /** What so many bytes on each link cost. Only those that lead to that site count. */
+    public double usdOf(String site, Map<String, Long> bytesByLink, Estate estate) {
+        return linksTo(site).keySet().stream()
+                .mapToDouble(link -> bytesByLink.getOrDefault(link, 0L) * usdPerByte(link, estate))
+                .sum();
     }
 
     /** On the way to any site. */
@@ -148,6 +163,13 @@ public final class Allowances {
             Limit limit = new Limit(share * inputBytes, (main.contains(link) ? crossing : share) * inputBytes);
             byLink.merge(link, limit, Limit::plus);
             bySiteAndLink.computeIfAbsent(site, absent -> new TreeMap<>()).merge(link, limit, Limit::plus);
+        });
+        shares.forEach((route, share) -> {
+            if (route.size() > 1) {
+                bytesBySiteAndRoute
+                        .computeIfAbsent(site, absent -> new HashMap<>())
+                        .merge(route, share * inputBytes, Double::sum);
+            }
         });
         bySite.merge(site, new Limit(crossing * inputBytes, crossing * inputBytes), Limit::plus);
     }

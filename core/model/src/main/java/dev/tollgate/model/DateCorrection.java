@@ -41,7 +41,8 @@ public record DateCorrection(long afterSeq, long lastSeq, long byMs) {
             return new Event.Release(release.seq(), time, release.id(), release.cause(), release.actual());
         }
         if (event instanceof Event.Claim claim) {
-            return new Event.Claim(claim.seq(), time, claim.id(), claim.site(), claim.margin(), claim.usd());
+            return new Event.Claim(
+                    claim.seq(), time, claim.id(), claim.site(), claim.margin(), claim.usd(), claim.resentUsd());
         }
         return event instanceof Event.Report report
                 ? new Event.Report(report.seq(), time, report.id(), report.actual())

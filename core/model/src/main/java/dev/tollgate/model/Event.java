@@ -83,8 +83,20 @@ public sealed interface Event {
      *
      * @param margin from 0 to 1, the share of the margin that it won
      * @param usd what that adds to its tenant's bills
+     * @param resentUsd null in a site's first claim. Each later one is for bytes that are sent again, and this is their sum so far.
      */
-    record Claim(long seq, Instant time, String id, String site, double margin, double usd) implements Event {}
+    record Claim(
+            long seq,
+            Instant time,
+            String id,
+            String site,
+            double margin,
+            double usd,
+            @Nullable Double resentUsd) implements Event {
+        public Claim(long seq, Instant time, String id, String site, double margin, double usd) {
+            this(seq, time, id, site, margin, usd, null);
+        }
+    }
 
     /**
      * Both counters of one loan, as this cell knows them after a change. The cell is its owner or its borrower.

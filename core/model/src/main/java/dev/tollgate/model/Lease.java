@@ -13,13 +13,15 @@ import org.jspecify.annotations.Nullable;
  * @param down the sites and links of a held placement that do not answer
  * @param resumed null unless it is held, and has been taken over
  * @param line null unless it is held, and the query that it replaced had paid some of its bill
+ * @param claimedUsd null unless it is held, and relays have claimed. Then what they have added to its bill.
  */
 public record Lease(
         State state,
         double remainingS,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> down,
         @Nullable Resumed resumed,
-        @Nullable Line line) {
+        @Nullable Line line,
+        @Nullable Double claimedUsd) {
     /**
      * The query, and those before it that have paid toward its bill. Only relays of 0.5.0 count by it.
      *
@@ -46,6 +48,10 @@ public record Lease(
 
     public Lease(State state, double remainingS, List<String> down, @Nullable Resumed resumed) {
         this(state, remainingS, down, resumed, null);
+    }
+
+    public Lease(State state, double remainingS, List<String> down, @Nullable Resumed resumed, @Nullable Line line) {
+        this(state, remainingS, down, resumed, line, null);
     }
 
     public Lease(State state, double remainingS, List<String> down) {

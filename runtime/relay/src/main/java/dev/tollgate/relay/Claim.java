@@ -30,6 +30,25 @@ final class Claim {
         }
     }
 
+    /** False where the site's routes are free, and during an upgrade. */
+    boolean isBilled() {
+        Allowances.Grant won = grant;
+        return won != null && !won.provisional() && !won.equals(Allowances.Grant.FREE);
+    }
+
+    /** Claims bytes that are sent again, under the same name. */
+    Future<?> raise(LongFunction<Future<Allowances.Grant>> cluster) {
+        return cluster.apply(run).recover(fault -> {
+            if (ReadRefusal.statusOf(fault) == ReadRefusal.BEYOND_ALLOWANCE) {
+                throw new ReadRefusal(
+                        ReadRefusal.BEYOND_ALLOWANCE,
+                        "Broken or repeated reads have used up what this query paid for, and its max_usd, its tenant's"
+                                + " max_query_usd or a budget cannot pay for this one.");
+            }
+            return Future.failedFuture(refusalFor(fault));
+        });
+    }
+
     long bytesOf(Allowances.Limit limit) {
         Allowances.Grant won = grant;
         return won == null ? 0 : (long) limit.bytes(won.margin());
@@ -58,9 +77,13 @@ final class Claim {
     private <T> Future<T> fail(Throwable fault) {
         if (fault instanceof ReadRefusal) {
             grant = null;
-            return Future.failedFuture(fault);
         }
-        return Future.failedFuture(
-                new ReadRefusal(503, "The cluster does not grant the allowance: " + fault.getMessage()));
+        return Future.failedFuture(refusalFor(fault));
+    }
+
+    private static Throwable refusalFor(Throwable fault) {
+        return fault instanceof ReadRefusal
+                ? fault
+                : new ReadRefusal(503, "The cluster does not grant the allowance: " + fault.getMessage());
     }
 }

@@ -12,6 +12,7 @@ import dev.tollgate.transport.Monotonic;
 import io.vertx.core.Future;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +60,12 @@ final class LeaseWatch {
 
     /** Completes once the permit may fetch from other sites. */
     Future<?> claim(Permit permit) {
-        return permit.traffic.claim.await(run -> records.claim(holder, permit.site, run, permit.scale));
+        return permit.traffic.claim.await(run -> records.claim(holder, permit.site, run, permit.scale, Map.of()));
+    }
+
+    /** Completes once so many bytes in all are paid for on each link, beyond the allowance. */
+    Future<?> claimResent(Permit permit, Map<String, Long> bytes) {
+        return permit.traffic.claim.raise(run -> records.claim(holder, permit.site, run, permit.scale, bytes));
     }
 
     /** The read is stopped when the lease ends. */

@@ -6,6 +6,7 @@ import dev.tollgate.model.Allowances;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Weight;
+import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.relay.hop.ReadRoute;
 import dev.tollgate.relay.hop.Slots;
@@ -54,16 +55,19 @@ final class Permit {
         static final Comparator<Route> BY_SHARE =
                 Comparator.<Route>comparingDouble(route -> route.share).thenComparing(Route::origin);
 
+        final PaidBytes.Way way;
+
         private final List<Link> links;
         private final Map<String, Allowances.Limit> limits = new LinkedHashMap<>(2);
         private final double share;
         private final AtomicInteger opening = new AtomicInteger();
         private final AtomicLong dealtBytes = new AtomicLong();
 
-        private Route(List<Link> links, double share, Map<String, Allowances.Limit> toSite) {
+        private Route(List<Link> links, double share, Map<String, Allowances.Limit> toSite, double shareOfSite) {
             links.forEach(link -> limits.put(link.name, requireNonNull(toSite.get(link.name))));
             this.links = links;
             this.share = share;
+            way = new PaidBytes.Way(limits, atSite, shareOfSite);
         }
 
         /** Call {@link #opened} once the read's size is known. */
@@ -95,6 +99,20 @@ final class Permit {
             RecentReads.Sent read =
                     recent.begin(file, range, version, asked, traffic.claim.bytesOf(atSite), this::charge);
             return unsent -> refund(recent.end(read, unsent));
+        }
+
+        /** Throws as {@link #chargeRead} would, so that nothing is paid for a read that is then refused. */
+        void requireRoom(Read read, long bytes) {
+            long free = recent.excusable(read.path(), read.headers().get("Range"), traffic.claim.bytesOf(atSite));
+            traffic.requireRoom(bytes - free, id, site, atSite, limits);
+        }
+
+        boolean isBilled() {
+            return isRemote() && traffic.claim.isBilled();
+        }
+
+        PaidBytes paid() {
+            return traffic.paid;
         }
 
         /** The site whose copy it reads. */
@@ -150,11 +168,15 @@ final class Permit {
         Allowances allowances = new Allowances(query, placement, scale);
         atSite = allowances.atSite(site);
         Map<String, Long> needs = placement.needs(query).kbps();
+        Map<List<String>, Double> sharesOfSite = allowances.sharesAt(site);
         allowances.routes.forEach((transfer, shares) -> {
             if (transfer.site().equals(site)) {
                 List<Route> own = new ArrayList<>();
-                shares.forEach((sites, share) -> own.add(
-                        new Route(links(sites, placement, needs, allowances), share, allowances.linksTo(site))));
+                shares.forEach((sites, share) -> own.add(new Route(
+                        links(sites, placement, needs, allowances),
+                        share,
+                        allowances.linksTo(site),
+                        sharesOfSite.getOrDefault(sites, 0.0))));
                 routes.put(transfer, own);
             }
         });

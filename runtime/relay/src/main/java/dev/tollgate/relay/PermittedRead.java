@@ -1,7 +1,6 @@
 package dev.tollgate.relay;
 
 import dev.tollgate.relay.hop.Content;
-import dev.tollgate.relay.hop.Forwarder;
 import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRefusal;
 import io.vertx.core.Future;
@@ -12,12 +11,8 @@ import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/**
- * A reader's request, on its way along a route of its permit, and charged to its query.
- *
- * @param over completes when the reader is gone
- */
-record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path, Future<Void> over) {
+/** A reader's request, on its way along a route of its permit, and charged to its query. */
+record PermittedRead(PaidFetch upstream, HttpServerRequest request, String path) {
     /** About what a request and its answer's headers put on a link, besides the reader's own text. */
     private static final int REQUEST_BYTES = 256;
 
@@ -82,7 +77,7 @@ record PermittedRead(Forwarder forwarder, HttpServerRequest request, String path
                             + asked.headers().values().stream()
                                     .mapToLong(String::length)
                                     .sum());
-                    return forwarder.fetch(read, over);
+                    return upstream.fetch(route, read);
                 })
                 .map(content -> versioned(content, read))
                 .map(content -> charged(content, content.dataBytes(read), route))

@@ -8,9 +8,7 @@ import dev.tollgate.relay.hop.Pump;
 import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRefusal;
 import dev.tollgate.transport.Monotonic;
-import io.vertx.core.Context;
 import io.vertx.core.Future;
-import io.vertx.core.Promise;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpMethod;
@@ -86,7 +84,7 @@ final class ReadEndpoints {
     }
 
     private void describe(HttpServerRequest request, Matcher copy) {
-        onThisLoop(leases.confirm(holder(copy, request)))
+        Loops.onThisOne(vertx, leases.confirm(holder(copy, request)))
                 .compose(held ->
                         files.describe(new Read(held.permit().withinSite(), copy.group("path"), Map.of(), true)))
                 .onComplete(view -> reply(request, view), fault -> ReadRefusal.send(fault, request.response()));
@@ -107,7 +105,7 @@ final class ReadEndpoints {
         // Requests pile up during a pause, and those whose readers gave up must not spend the allowance of their
         // retries.
         Future<Void> settled = hasJustWoken() ? vertx.timer(SETTLING_MS) : Future.succeededFuture();
-        settled.compose(now -> onThisLoop(leases.confirm(holder)))
+        settled.compose(now -> Loops.onThisOne(vertx, leases.confirm(holder)))
                 .compose(held -> claimed(held, input, file.group("site")))
                 .map(held -> {
                     List<Permit.Route> routes = held.permit().choose(input, file.group("site"));
@@ -116,7 +114,9 @@ final class ReadEndpoints {
                     held.watch().guard(pump);
                     if (!pump.over().isComplete()) {
                         String path = file.group("path");
-                        pump.send(new PermittedRead(forwarder, request, path, pump.over())
+                        PaidFetch fetch = new PaidFetch(
+                                vertx, forwarder, bytes -> held.watch().claimResent(held.permit(), bytes), pump.over());
+                        pump.send(new PermittedRead(fetch, request, path)
                                 .open(routes, versions, PinnedVersions.keyOf(held.permit().id, input, path)));
                     }
                     return pump;
@@ -131,7 +131,7 @@ final class ReadEndpoints {
         Future<?> claim = held.watch().claim(held.permit());
         return claim.succeeded()
                 ? Future.succeededFuture(held)
-                : onThisLoop(claim).map(held);
+                : Loops.onThisOne(vertx, claim).map(held);
     }
 
     private boolean hasJustWoken() {
@@ -143,14 +143,6 @@ final class ReadEndpoints {
         return BEYOND_ASCII
                 .matcher(path)
                 .replaceAll(found -> "%" + Integer.toHexString(found.group().charAt(0)));
-    }
-
-    /** Readers on other loops share the answer about a lease. */
-    private <T> Future<T> onThisLoop(Future<T> shared) {
-        Context loop = vertx.getOrCreateContext();
-        Promise<T> own = Promise.promise();
-        shared.onComplete(result -> loop.runOnContext(now -> own.handle(result)));
-        return own.future();
     }
 
     /** One spelling for each ID, since it names the flow whose rate its reads share. */

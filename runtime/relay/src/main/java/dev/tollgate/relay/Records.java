@@ -69,8 +69,9 @@ final class Records {
     }
 
     /** A node of 0.5.0 has no such path, and while one runs, no claim can be logged. Later ones never answer 404 here. */
-    Future<Allowances.Grant> claim(Holder holder, String site, long run, double scale) {
-        Buffer claim = Buffer.buffer(Json.bytes(Map.of("site", site, "run", run, "scale", scale)));
+    Future<Allowances.Grant> claim(Holder holder, String site, long run, double scale, Map<String, Long> resentBytes) {
+        Buffer claim = Buffer.buffer(
+                Json.bytes(Map.of("site", site, "run", run, "scale", scale, "resent_bytes", resentBytes)));
         return call(holder, "/allowance", claim)
                 .map(body -> Json.parseReply(body.getBytes(), Allowances.Grant.class))
                 .recover(fault -> ReadRefusal.statusOf(fault) == 404

@@ -14,6 +14,7 @@ import java.util.concurrent.atomic.LongAdder;
 /** What one query has read through this relay from other sites, with any token. */
 final class Traffic {
     final Claim claim = new Claim();
+    final PaidBytes paid = new PaidBytes(claim);
 
     private final Map<String, LongAdder> deliveredByLink = new ConcurrentHashMap<>();
     private final long id = ThreadLocalRandom.current().nextLong();
@@ -49,6 +50,12 @@ final class Traffic {
     /** Throws, and charges nothing, if the bytes would pass the site's limit or one of the route's links'. */
     synchronized void charge(
             long bytes, String query, String site, Allowances.Limit atSite, Map<String, Allowances.Limit> links) {
+        requireRoom(bytes, query, site, atSite, links);
+        refund(-bytes, links.keySet());
+    }
+
+    synchronized void requireRoom(
+            long bytes, String query, String site, Allowances.Limit atSite, Map<String, Allowances.Limit> links) {
         if (bytes > claim.bytesOf(atSite) - chargedBytes) {
             throw ReadRefusal.beyondAllowance(query, claim.bytesOf(atSite), "to " + site);
         }
@@ -57,7 +64,6 @@ final class Traffic {
                 throw ReadRefusal.beyondAllowance(query, claim.bytesOf(limit), "on " + link);
             }
         });
-        refund(-bytes, links.keySet());
     }
 
     synchronized void refund(long bytes, Set<String> links) {

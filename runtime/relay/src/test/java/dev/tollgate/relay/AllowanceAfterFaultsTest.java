@@ -3,7 +3,6 @@ package dev.tollgate.relay;
 import static dev.tollgate.relay.ThreeRelays.FAST_KBPS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -77,14 +76,13 @@ class AllowanceAfterFaultsTest {
 
     /** The claim has paid for 5.26 MB. */
     @Test
-    @KnownBug("NEW3160")
     void bytesThatAreSentTwiceFitWhatWasBilled() throws Exception {
         rig.admit("q", GB, FAST_KBPS, 60, "ac");
         rig.bill("q", 1, null);
         long bytes = rig.get("c", "q" + FILE).body().length;
         bytes += rig.get("c", "q" + FILE, "Range", "bytes=1-").body().length;
 
-        assertThat(bytes).isLessThan(5_300_000);
+        assertThat(bytes).isEqualTo(7_999_999).isEqualTo(5_262_144 + rig.resentBytes.get("a>c"));
     }
 
     @Test

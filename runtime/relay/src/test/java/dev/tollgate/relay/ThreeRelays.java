@@ -83,6 +83,12 @@ final class ThreeRelays implements AutoCloseable {
     volatile boolean logsClaims = true;
     volatile double margin = 1;
 
+    /** By link, the bytes beyond their allowances that relays have claimed. Only one query may do that. */
+    final Map<String, Long> resentBytes = new ConcurrentHashMap<>();
+
+    /** On each link, as a budget would have it. */
+    volatile long mostResentBytes = Long.MAX_VALUE;
+
     final AtomicInteger unanswered = new AtomicInteger();
 
     private volatile ClusterConfig config = FOUNDING;
@@ -327,9 +333,15 @@ final class ThreeRelays implements AutoCloseable {
         boolean logs = logsClaims;
         boolean wins = !logs
                 || claimedRuns.computeIfAbsent(id + " " + claim.get("site").asText(), first -> run) == run;
+        JsonNode resent = claim.get("resent_bytes");
+        wins &= resent.valueStream().allMatch(bytes -> bytes.asLong() <= mostResentBytes);
+        if (wins) {
+            resent.forEachEntry((link, bytes) -> resentBytes.merge(link, bytes.asLong(), Math::max));
+        }
         int status = wins ? claimsAnswer : 402;
-        Object body =
-                status == 200 ? new Allowances.Grant(margin, 0, !logs) : Map.of("detail", "The cluster says " + status);
+        Object body = status == 200
+                ? new Allowances.Grant(margin, logs ? margin : 0, !logs)
+                : Map.of("detail", "The cluster says " + status);
         request.response().setStatusCode(status).end(Buffer.buffer(Json.bytes(body)));
     }
 

@@ -91,6 +91,19 @@ class ApiTest {
                 .isEqualTo(402);
         assertThat(fra.post(path + "/allowance", claim.replace(": 1}", ": 0}")).at("/field"))
                 .isEqualTo("scale");
+        String route = fra.get(path)
+                .json()
+                .at("/placement/parts/0/route")
+                .valueStream()
+                .map(JsonNode::asText)
+                .limit(2)
+                .collect(Collectors.joining(">"));
+        String resent = claim.replace("}", ", \"resent_bytes\": {\"" + route + "\": 1000000000}}");
+        assertThat(eu.post(path + "/allowance", resent).json()).isEqualTo(won.json());
+        assertThat(fra.get(path).json().at("/lease/claimed_usd").asDouble()).isGreaterThan(0.01);
+        assertThat(fra.post(path + "/allowance", resent.replace(": 1000", ": -1000"))
+                        .at("/field"))
+                .isEqualTo("resent_bytes");
         assertThat(fra.post(path + "/allowance", "{}").status()).isEqualTo(400);
         fra.post(path + "/complete", "");
         assertThat(iad.post(path + "/allowance", claim).status()).isEqualTo(409);

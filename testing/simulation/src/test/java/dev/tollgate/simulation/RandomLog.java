@@ -184,8 +184,7 @@ final class RandomLog {
         String id = queries.isEmpty() ? absentId : pick(queries).id();
         if (books.estate().has(Capability.CLAIMED_ALLOWANCES) && oneIn(6)) {
             return new Entry.ClaimAllowance(
-                    id,
-                    new Transfer.Claim(pick(SITES), random.nextLong(), random.nextDouble(), random.nextInt(2_000_000)));
+                    id, claim(pick(SITES), random.nextLong(), random.nextDouble(), random.nextInt(2_000_000)));
         }
         return switch (random.nextInt(10)) {
             case 0 -> new Entry.Pin(id, books.clockMs() + random.nextInt(9000));
@@ -267,5 +266,10 @@ final class RandomLog {
 
     private <T> T pick(List<T> choices) {
         return choices.get(random.nextInt(choices.size()));
+    }
+
+    /** Half of them raise an earlier one, if that has the same of two runs. */
+    private static Transfer.Claim claim(String site, long draw, double margin, long microUsd) {
+        return new Transfer.Claim(site, draw & 1, margin, microUsd, draw < 0 ? microUsd : 0);
     }
 }

@@ -154,6 +154,20 @@ class TenantsTest {
                 .allSatisfy(found -> assertThat(found).asString().contains(violation));
     }
 
+    @ParameterizedTest
+    @CsvSource({"true, 1,", "true, 0.028, claims a margin above", "false, 1, with no lease or allowance"})
+    void bytesThatAreSentAgainCountTowardTheCap(boolean claimed, double cap, String violation) throws IOException {
+        story.admit("east", Fixtures.query("q@a", "a", 0).withMaxUsd(cap), "b");
+        if (claimed) {
+            story.event("east", seq -> new Event.Claim(seq, Story.ANY_TIME, "q@a", "b", 1, 0.005));
+        }
+        story.event("east", seq -> new Event.Claim(seq, Story.ANY_TIME, "q@a", "b", 1, 0.005, 0.005));
+
+        assertThat(story.violations())
+                .hasSize(violation == null ? 0 : 1)
+                .allSatisfy(found -> assertThat(found).asString().contains(violation));
+    }
+
     @Test
     void aClaimedQueryPaysForNoReplacement() throws IOException {
         story.admit("east", Fixtures.query("old@a", "a", 0), "b");

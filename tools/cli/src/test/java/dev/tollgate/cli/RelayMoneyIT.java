@@ -54,7 +54,9 @@ class RelayMoneyIT {
                         new Link("a", "b", 10, 1000, 2),
                         new Link("a", "c", 10, 1000, 2),
                         new Link("b", "c", 10, 1000, 2)),
-                List.of(TenantLimit.named("small").maxMonthlyUsd(1.0).build()));
+                List.of(
+                        TenantLimit.named("small").maxMonthlyUsd(1.0).build(),
+                        TenantLimit.named("again").maxMonthlyUsd(7.0).build()));
         cluster = LocalCluster.up(
                 folder.resolve("cluster"),
                 Options.of(topology)
@@ -126,6 +128,16 @@ class RelayMoneyIT {
         assertThat(billedUsd("split")).isCloseTo(25 + 3 * 0.262144, within(1e-3));
     }
 
+    @Test
+    void bytesThatAreSentAgainAreBilledAsFarAsTheBudgetGoes() throws Exception {
+        assertThat(submit("again:q", null, input("b", 4 * MB))).isTrue();
+        assertThat(read("b", "again:q", 0, 4 * MB)).isEqualTo(206);
+
+        assertThat(read("b", "again:q", 0, 1, 4 * MB)).isEqualTo(402);
+        assertThat(read("b", "again:q", 0, 2 * MB, 4 * MB)).isEqualTo(206);
+        assertThat(billedUsd("again")).isCloseTo(6, within(1e-3));
+    }
+
     private static String input(String site, int bytes) {
         return """
                 {"sites": ["a"], "gb": %s, "cores": 1, "allowed_sites": ["a", "%s"]}""".formatted(bytes / 1e9, site);
@@ -148,9 +160,13 @@ class RelayMoneyIT {
     }
 
     private static int read(String site, String id, int input, int bytes) throws Exception {
+        return read(site, id, input, 0, bytes);
+    }
+
+    private static int read(String site, String id, int input, int from, int to) throws Exception {
         return send(HttpRequest.newBuilder(
                                 url(site + "-relay-1", "queries/" + id + "/inputs/" + input + "/files/t/file"))
-                        .header("Range", "bytes=0-" + (bytes - 1)))
+                        .header("Range", "bytes=" + from + "-" + (to - 1)))
                 .statusCode();
     }
 

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers a relay that claims its site's allowance. The declared bytes are paid already, so money never refuses a claim: it
  * only decides how much of the margin is won. That money is booked like an admission's, on a loan if another cell owns the budget.
+ * A later claim, for bytes that are sent again, is paid whole or refused.
  */
 public final class AllowanceClaims {
     /** After that, a claim takes what the cell holds. */
@@ -42,9 +43,14 @@ public final class AllowanceClaims {
 
     private static final Answer OVERTAKEN = new Answer.Overloaded("The topology or the lease has just changed.");
 
+    private static final Answer REFUSED = new Answer.NotAllowed(true);
+
+    /** So that no sum of bills overflows. */
+    private static final long MOST_RESENT_MICRO_USD = 1L << 50;
+
     private record Key(String id, String site) {}
 
-    private record Caller(long run, Consumer<Answer> reply) {}
+    private record Caller(long run, long resentMicroUsd, Consumer<Answer> reply) {}
 
     /** A relay asks a second node if the first is slow. Both wait here, or the second would win only what the first has left. */
     private static final class Pending {
@@ -54,6 +60,12 @@ public final class AllowanceClaims {
         final List<ResourceState> budgets;
         final long loansDueAt;
         long microUsd;
+
+        /** Null for a site's first claim. */
+        Transfer.@Nullable Claim raised;
+
+        /** The least that a later claim asks for in all, and that caps or budgets are known to refuse. */
+        long unpayableMicroUsd = Long.MAX_VALUE;
 
         Pending(Estate estate, Allowances allowances, List<ResourceState> budgets, long loansDueAt) {
             this.estate = estate;
@@ -101,14 +113,15 @@ public final class AllowanceClaims {
             return;
         }
         Key key = new Key(request.id(), request.site());
-        Caller caller = new Caller(request.run(), reply);
-        Pending claim = pending.computeIfAbsent(key, absent -> book(request));
+        Caller caller = new Caller(request.run(), resentMicroUsd(request), reply);
+        Pending claim = pending.computeIfAbsent(key, absent -> book(request, caller.resentMicroUsd));
         if (claim != null) {
             claim.callers.add(caller);
             return;
         }
-        Answer unclaimed =
-                context.leases().find(key.id) == null ? OVERTAKEN : new Answer.Allowed(Allowances.Grant.FREE);
+        Answer unclaimed = context.leases().find(key.id) == null
+                ? OVERTAKEN
+                : caller.resentMicroUsd > 0 ? REFUSED : new Answer.Allowed(Allowances.Grant.FREE);
         context.proposals().add(new Entry.Read(key.id), new Proposals.Listener() {
             @Override
             public void applied(Outcome outcome) {
@@ -122,19 +135,39 @@ public final class AllowanceClaims {
         });
     }
 
-    /** Null if there is nothing to log: no lease is held, the site has been claimed, or its routes are free. */
-    private @Nullable Pending book(Request.ClaimAllowance request) {
+    private long resentMicroUsd(Request.ClaimAllowance request) {
+        return request.resentBytes().isEmpty() || transferOf(request.id()) == null
+                ? 0
+                : (long) Math.ceil(
+                        1e6 * allowancesOf(request).usdOf(request.site(), request.resentBytes(), states.estate()));
+    }
+
+    private Allowances allowancesOf(Request.ClaimAllowance request) {
+        Decided admitted = requireNonNull(decisions.find(request.id()));
+        return new Allowances(
+                requireNonNull(admitted.query()),
+                ((Decision.Admission) admitted.decision()).placement(),
+                request.scale());
+    }
+
+    /** Null if there is nothing to log: no lease is held, that much has been claimed at the site, or its routes are free. */
+    private @Nullable Pending book(Request.ClaimAllowance request, long resentMicroUsd) {
         Transfer transfer = transferOf(request.id());
-        if (transfer == null || transfer.claimAt(request.site()) != null) {
+        Transfer.Claim before = transfer == null ? null : transfer.claimAt(request.site());
+        if (transfer == null
+                || (before == null
+                        ? resentMicroUsd > 0
+                        : before.run() != request.run() || before.resentMicroUsd() >= resentMicroUsd)) {
             return null;
         }
         Estate estate = states.estate();
-        Decided admitted = requireNonNull(decisions.find(request.id()));
-        Query query = requireNonNull(admitted.query());
-        Allowances allowances =
-                new Allowances(query, ((Decision.Admission) admitted.decision()).placement(), request.scale());
-        double wholeUsd = allowances.marginUsd(request.site(), 1, estate);
-        if (wholeUsd == 0) {
+        Query query =
+                requireNonNull(requireNonNull(decisions.find(request.id())).query());
+        Allowances allowances = allowancesOf(request);
+        long wholeMicroUsd = before == null
+                ? (long) Math.ceil(allowances.marginUsd(request.site(), 1, estate) * 1e6)
+                : resentMicroUsd - before.resentMicroUsd();
+        if (wholeMicroUsd == 0) {
             return null;
         }
         List<ResourceState> budgets = Arrays.stream(
@@ -144,9 +177,16 @@ public final class AllowanceClaims {
                 .toList();
         Pending claim = new Pending(estate, allowances, budgets, context.time().now() + LONGEST_WAIT_FOR_A_LOAN);
         long underWay = microUsdById.getOrDefault(query.id(), 0L);
-        claim.microUsd = Math.min(
-                (long) Math.ceil(wholeUsd * 1e6), Math.max(0, transfer.leftUnderTheCaps(query, estate) - underWay));
+        long leftMicroUsd = Math.max(0, transfer.leftUnderTheCaps(query, estate) - underWay);
+        claim.microUsd = Math.min(wholeMicroUsd, leftMicroUsd);
         claim.microUsd = claim.affordable(ResourceState::free);
+        claim.raised = before == null ? null : before.withResent(resentMicroUsd);
+        if (before != null && (claim.microUsd < wholeMicroUsd || resentMicroUsd > MOST_RESENT_MICRO_USD)) {
+            claim.microUsd = 0;
+            if (leftMicroUsd < wholeMicroUsd || budgets.stream().allMatch(ResourceState::reachable)) {
+                claim.unpayableMicroUsd = resentMicroUsd;
+            }
+        }
         for (ResourceState budget : budgets) {
             budget.markBooked(context.time().now());
             budget.addBooked(0, claim.microUsd);
@@ -180,19 +220,26 @@ public final class AllowanceClaims {
         // Its prices and budgets are those of the topology that it was booked under.
         boolean stale = states.estateAhead().charter().version()
                 != claim.estate.charter().version();
-        long microUsd = stale ? 0 : claim.affordable(ResourceState::earmarkable);
+        long heldMicroUsd = claim.affordable(ResourceState::earmarkable);
+        boolean fails = stale || (claim.raised != null && (heldMicroUsd == 0 || heldMicroUsd < claim.microUsd));
+        long microUsd = fails ? 0 : heldMicroUsd;
         claim.budgets.forEach(budget -> budget.addBooked(microUsd, -claim.microUsd));
-        double margin = claim.allowances.marginFor(key.site, microUsd / 1e6, claim.estate);
-        Entry entry = stale
-                ? new Entry.Read(key.id)
-                : new Entry.ClaimAllowance(
-                        key.id, new Transfer.Claim(key.site, claim.callers.get(0).run, margin, microUsd));
+        Entry entry = fails ? new Entry.Read(key.id) : new Entry.ClaimAllowance(key.id, toLog(key, claim, microUsd));
         context.proposals().add(entry, outcome -> {
             pending.remove(key);
             count(key.id, -claim.microUsd);
             claim.budgets.forEach(budget -> budget.addBooked(-microUsd, 0));
-            claim.callers.forEach(caller -> answer(key, caller, outcome, OVERTAKEN));
+            claim.callers.forEach(caller -> answer(
+                    key, caller, outcome, caller.resentMicroUsd >= claim.unpayableMicroUsd ? REFUSED : OVERTAKEN));
         });
+    }
+
+    private static Transfer.Claim toLog(Key key, Pending claim, long microUsd) {
+        if (claim.raised != null) {
+            return claim.raised;
+        }
+        double margin = claim.allowances.marginFor(key.site, microUsd / 1e6, claim.estate);
+        return new Transfer.Claim(key.site, claim.callers.get(0).run, margin, microUsd);
     }
 
     private void answer(Key key, Caller caller, Outcome outcome, Answer unclaimed) {
@@ -202,13 +249,12 @@ public final class AllowanceClaims {
             caller.reply.accept(OVERTAKEN);
         } else if (!(outcome instanceof Outcome.Found found && found.record().held())) {
             endedPins.whenUnpinned(key.id, () -> caller.reply.accept(new Answer.NotAllowed(false)));
-        } else if (won == null) {
+        } else if (won != null && won.run() != caller.run) {
+            caller.reply.accept(REFUSED);
+        } else if (won == null || won.resentMicroUsd() < caller.resentMicroUsd) {
             caller.reply.accept(unclaimed);
         } else {
-            caller.reply.accept(
-                    won.run() == caller.run
-                            ? new Answer.Allowed(new Allowances.Grant(won.margin(), won.microUsd() / 1e6, false))
-                            : new Answer.NotAllowed(true));
+            caller.reply.accept(new Answer.Allowed(new Allowances.Grant(won.margin(), won.microUsd() / 1e6, false)));
         }
     }
 

@@ -11,7 +11,14 @@ import java.util.function.LongConsumer;
 public record Content(int status, Map<String, String> headers, Body body) {
     /** Those that are passed on from hop to hop. */
     static final List<String> HEADERS = List.of(
-            "Content-Length", "Content-Range", "Content-Type", "Accept-Ranges", "ETag", "Last-Modified", "Retry-After");
+            "Content-Length",
+            "Content-Range",
+            "Content-Type",
+            "Accept-Ranges",
+            "ETag",
+            "Last-Modified",
+            "Retry-After",
+            Unsent.HEADER);
 
     public boolean isData() {
         return status < 300;

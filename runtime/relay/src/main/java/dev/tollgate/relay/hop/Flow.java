@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One query's bytes on one of this node's outgoing links: how fast they go, and how many have gone. Bytes that a fault has
- * lost on the way must be sent again, so each fault adds to the link's allowance. What reaches a site is limited there.
+ * lost on the way must be sent again, so each fault adds to the link's allowance, though not to its {@link PaidCount}. What
+ * reaches a site is limited there.
  */
 final class Flow {
     /** Far above what a route's buffers hold. A holder can cause some faults itself, so there must be a limit. */
@@ -26,6 +27,7 @@ final class Flow {
     final FloorLine floor;
 
     private final Map<String, Receiver> receiversBySite = new HashMap<>(2);
+    private final Map<List<String>, PaidCount> paidByRoute = new HashMap<>(2);
 
     private SpareScheduler.@Nullable Claim claim;
 
@@ -79,6 +81,10 @@ final class Flow {
         }
         link.setWeights(claim, weights);
         return claim;
+    }
+
+    synchronized PaidCount paidCountOf(ReadRoute route) {
+        return paidByRoute.computeIfAbsent(route.sites(), sites -> new PaidCount());
     }
 
     /** Counts a whole answer before its first byte, so that none is cut short for its size. Null if it does not fit. */

@@ -120,6 +120,9 @@ public final class Forwarder {
         Pump pump = accept(request, route.owner());
         Flow flow = flows.acquire(route);
         pump.over().onComplete(over -> flows.release(route));
+        if (route.paid() != null) {
+            flow.paidCountOf(route).giveUp(route.paid().givenUp());
+        }
         OutgoingLink link = links == null ? null : links.outgoing(route.link());
         if (link != null) {
             link.open(flow);
@@ -152,20 +155,35 @@ public final class Forwarder {
         if (allowance == null || bytes == 0) {
             return content;
         }
+        Unsent tooLarge = new Unsent(route.at(), bytes, null);
         // The reader's relay would refuse it too, but only after it had spent a link that other sites may share.
         ReadRoute.Allowance atSite = route.last().allowance();
         if (atSite != null && bytes > atSite.bytes() - atSite.usedBytes()) {
             content.body().close();
             throw ReadRefusal.beyondAllowance(
-                    route.flow(), atSite.bytes(), "to " + route.last().site());
+                            route.flow(), atSite.bytes(), "to " + route.last().site())
+                    .of(tooLarge);
         }
         Flow.Receiver receiver =
                 flow.tryCount(bytes, route, allowance, read.headers().containsKey("Range"));
         if (receiver == null) {
             content.body().close();
-            throw ReadRefusal.beyondAllowance(route.flow(), allowance.bytes(), "on " + route.link());
+            throw ReadRefusal.beyondAllowance(route.flow(), allowance.bytes(), "on " + route.link())
+                    .of(tooLarge);
         }
-        return content.metered(bytes, receiver::sent, receiver::refund);
+        Content allowed = content.metered(bytes, receiver::sent, receiver::refund);
+        ReadRoute.Paid paid = route.paid();
+        if (paid == null) {
+            return allowed;
+        }
+        PaidCount count = flow.paidCountOf(route);
+        PaidCount.Open open = count.tryCount(bytes, paid);
+        if (open == null) {
+            allowed.body().close();
+            throw ReadRefusal.beyondAllowance(route.flow(), paid.bytes(), "on " + route.link())
+                    .of(new Unsent(route.at(), bytes, count.bytes()));
+        }
+        return allowed.metered(bytes, open::send, unsent -> open.close());
     }
 
     private ReadRoute routeOf(HttpServerRequest request) {

@@ -45,6 +45,10 @@ public record Read(ReadRoute route, String path, Map<String, String> headers, bo
         return new Read(route, path, Map.of(), true);
     }
 
+    public Read paidWith(ReadRoute.Paid paid) {
+        return new Read(route.paidWith(paid), path, headers, headOnly);
+    }
+
     public Read matching(String etag) {
         return with("If-Match", etag);
     }

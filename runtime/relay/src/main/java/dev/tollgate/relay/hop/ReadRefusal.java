@@ -5,6 +5,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerResponse;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Why a read is not served. It reaches the reader as RFC 9457 problem details. */
 public final class ReadRefusal extends RuntimeException {
@@ -13,10 +14,21 @@ public final class ReadRefusal extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final int status;
+    private final @Nullable Unsent unsent;
 
     public ReadRefusal(int status, String detail) {
+        this(status, detail, null);
+    }
+
+    private ReadRefusal(int status, String detail, @Nullable Unsent unsent) {
         super(detail, null, false, false);
         this.status = status;
+        this.unsent = unsent;
+    }
+
+    /** As a sender makes it. */
+    ReadRefusal of(Unsent read) {
+        return new ReadRefusal(status, String.valueOf(getMessage()), read);
     }
 
     /** {@code where} is such as "on sin>fra". */
@@ -44,6 +56,9 @@ public final class ReadRefusal extends RuntimeException {
         String title = HttpResponseStatus.valueOf(status).reasonPhrase();
         if (status == 429 || status == 503) {
             response.putHeader("Retry-After", "1");
+        }
+        if (fault instanceof ReadRefusal refusal && refusal.unsent != null) {
+            response.putHeader(Unsent.HEADER, refusal.unsent.header());
         }
         response.setStatusCode(status)
                 .putHeader("Content-Type", "application/problem+json")

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param rank lower ones have a link's spare bandwidth first. Null gets none: from a worker, or by way of a relay that knows no spare.
  * @param weights its tenant's, since only the last stop has a token with which to read the topology. Null if none are set.
  * @param tally null from a worker, or by way of a relay of the last release
+ * @param paid null unless the last stop's claim was billed, and by way of a relay of the last release
  * @param at the stop that is asked now
  */
 public record ReadRoute(
@@ -26,6 +27,7 @@ public record ReadRoute(
         @Nullable Double rank,
         @Nullable List<Weight> weights,
         @Nullable Tally tally,
+        @Nullable Paid paid,
         List<Stop> stops,
         int at) {
     /**
@@ -56,28 +58,47 @@ public record ReadRoute(
      */
     public record Tally(long id, int faults) {}
 
+    /**
+     * What the ledger has billed for the flow's bytes on this route.
+     *
+     * @param read this request's number
+     * @param bytes the most that each link may ever carry, whether they arrive or not
+     * @param deliveredBytes for a sender that has lost its count
+     * @param givenUp the numbers of earlier reads whose rest is not wanted
+     * @param repeat it goes on with a read that a change of certificates broke, which is not refused
+     */
+    public record Paid(long read, long bytes, long deliveredBytes, List<Long> givenUp, boolean repeat) {}
+
     /** As its last stop sees it. */
     public static ReadRoute of(String flow, @Nullable String tenant, List<Stop> stops) {
-        return new ReadRoute(flow, tenant, null, null, null, stops, stops.size() - 1);
+        return new ReadRoute(flow, tenant, null, null, null, null, stops, stops.size() - 1);
     }
 
     public ReadRoute ranked(double other) {
-        return new ReadRoute(flow, tenant, other, weights, tally, stops, at);
+        return new ReadRoute(flow, tenant, other, weights, tally, paid, stops, at);
     }
 
     public ReadRoute weighted(@Nullable List<Weight> other) {
-        return new ReadRoute(flow, tenant, rank, other, tally, stops, at);
+        return new ReadRoute(flow, tenant, rank, other, tally, paid, stops, at);
     }
 
     public ReadRoute tallied(Tally other) {
-        return new ReadRoute(flow, tenant, rank, weights, other, stops, at);
+        return new ReadRoute(flow, tenant, rank, weights, other, paid, stops, at);
+    }
+
+    ReadRoute paidWith(@Nullable Paid other) {
+        return new ReadRoute(flow, tenant, rank, weights, tally, other, stops, at);
     }
 
     /** For a request that is made again, so that the bytes which were lost may be sent again. */
     ReadRoute afterFaults(int more) {
         return tally == null || more == 0
                 ? this
-                : tallied(new Tally(tally.id, Math.max(tally.faults, tally.faults + more)));
+                : tallied(new Tally(tally.id, Math.max(tally.faults, tally.faults + more)))
+                        .paidWith(
+                                paid == null
+                                        ? null
+                                        : new Paid(paid.read, paid.bytes, paid.deliveredBytes, paid.givenUp, true));
     }
 
     public List<String> sites() {
@@ -117,7 +138,7 @@ public record ReadRoute(
     }
 
     ReadRoute upstream() {
-        return new ReadRoute(flow, tenant, rank, weights, tally, stops, at - 1);
+        return new ReadRoute(flow, tenant, rank, weights, tally, paid, stops, at - 1);
     }
 
     String encode() {

@@ -26,6 +26,7 @@ import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.Shed;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ final class QueryEndpoints {
     }
 
     /** The body of a relay's claim. */
-    record Claim(String site, Long run, Double scale) {
+    record Claim(String site, Long run, Double scale, Map<String, Long> resentBytes) {
         Claim {
             if (site == null || site.length() > 200) {
                 throw new InvalidInputException("site", "must be the name of the relay's site.");
@@ -58,6 +59,13 @@ final class QueryEndpoints {
             }
             if (scale == null || !(scale >= 1 && scale <= 1e12)) {
                 throw new InvalidInputException("scale", "must be from 1 to 1e12. Give 1 on real links.");
+            }
+            resentBytes = resentBytes == null ? Map.of() : resentBytes;
+            if (resentBytes.size() > 1000
+                    || resentBytes.entrySet().stream()
+                            .anyMatch(link ->
+                                    link.getKey().length() > 401 || link.getValue() == null || link.getValue() < 0)) {
+                throw new InvalidInputException("resent_bytes", "must give 0 or more for each of at most 1,000 links.");
             }
         }
     }
@@ -249,7 +257,8 @@ final class QueryEndpoints {
         exchange.caller().checkOwns(id);
         Claim claim = Json.parse(exchange.body(), Claim.class);
         if (cluster.estate().has(Capability.CLAIMED_ALLOWANCES)) {
-            Request request = new Request.ClaimAllowance(id, claim.site(), claim.run(), claim.scale());
+            Request request =
+                    new Request.ClaimAllowance(id, claim.site(), claim.run(), claim.scale(), claim.resentBytes());
             askHome(id, request, exchange.deadline(), exchange::respond);
         } else {
             exchange.respond(Response.ok(Allowances.Grant.PROVISIONAL));

@@ -91,7 +91,7 @@ record Response(int status, Object body, int pauseS) {
                     ? problem(
                             402,
                             "",
-                            "This site's allowance went to another relay, or to this one before it restarted. Submit a new query, or one that replaces this.")
+                            "This site's allowance went to another relay, or to this one before it restarted, or its resent bytes cannot be paid for. Submit a new query, or one that replaces this.")
                     : problem(409, "id", "holds no lease.");
         } else if (answer instanceof Answer.Synced synced) {
             return ok(new Amended(synced.charter().version(), synced.fencedCells(), List.of()));

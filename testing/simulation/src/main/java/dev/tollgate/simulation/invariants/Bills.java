@@ -9,7 +9,7 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** What admissions and relays' claims put on budgets. Such a bill goes by the query's ID, and a claim's by its site too. */
+/** What admissions and relays' claims put on budgets. Such a bill goes by the query's ID, and a claim's by its site and sum too. */
 final class Bills implements Invariant.Bookkeeper {
     /** In millionths of a dollar, by the name of each budget. */
     record Bill(String name, Map<String, Long> byBudget) {}
@@ -24,7 +24,8 @@ final class Bills implements Invariant.Bookkeeper {
     /** Null if the record makes no bill. */
     static @Nullable String nameOf(Entry entry) {
         if (entry instanceof Entry.ClaimAllowance claim) {
-            return nameOf(claim.id(), claim.claim().site());
+            return nameOf(claim.id(), claim.claim().site()) + "+"
+                    + claim.claim().resentMicroUsd();
         }
         return entry instanceof Entry.Admit admit ? admit.query().id() : null;
     }
@@ -47,7 +48,12 @@ final class Bills implements Invariant.Bookkeeper {
     /** It is on no budget if the event makes none. */
     Bill of(int cell, Event event) {
         if (event instanceof Event.Claim claim) {
-            return bill(cell, nameOf(claim.id(), claim.site()), admissionOf(claim.id()), Math.round(claim.usd() * 1e6));
+            long resentMicroUsd = Math.round(requireNonNullElse(claim.resentUsd(), 0.0) * 1e6);
+            return bill(
+                    cell,
+                    nameOf(claim.id(), claim.site()) + "+" + resentMicroUsd,
+                    admissionOf(claim.id()),
+                    Math.round(claim.usd() * 1e6));
         } else if (event instanceof Event.Admit admit) {
             long microUsd = (long) Math.ceil(admit.decision().placement().usd() * 1e6)
                     - Math.round(requireNonNullElse(admit.alreadyPaidUsd(), 0.0) * 1e6);

@@ -19,6 +19,7 @@ import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.simulation.invariants.AllowancesArePaid;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +74,38 @@ class AllowanceClaimsTest {
                 .isEqualTo("over_budget");
         String last = regions.admit(regions.costing(home, 2.4).withTenant("t"));
         assertThat(grant(last, 1).margin()).isCloseTo(0.1 / 0.6, within(1e-3));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {NA, EU})
+    void bytesThatAreSentAgainAreBilledOnceWhileTheBudgetHasRoom(int home) {
+        regions = new Regions(Regions.withDailyBudget("t", 10));
+        watch();
+        String id = regions.admit(regions.costing(home, 4).withTenant("t").withLeaseS(1000));
+        Answer won = new Answer.Allowed(grant(id, 1));
+
+        assertThat(LongStream.of(100, 100, 50, 251, 249).mapToObj(gb -> regions.ask(id, resending(id, 1, gb))))
+                .containsExactly(won, won, won, TAKEN, won);
+        assertThat(regions.ask(id, resending(id, 2, 1))).isEqualTo(TAKEN);
+        assertThat(events(Event.Claim.class).stream().map(claim -> Math.round(100 * claim.usd())))
+                .containsExactly(100L, 200L, 298L);
+    }
+
+    @Test
+    void bytesToBeSentAgainWaitForABudgetThatIsCutOff() {
+        regions = new Regions(Regions.withDailyBudget("t", 100));
+        int home = regions.ownerOf("usd-day:t") == NA ? EU : NA;
+        String id = regions.admit(regions.costing(home, 4).withTenant("t").withLeaseS(1000));
+        grant(id, 1);
+        regions.cutOff(regions.ownerOf("usd-day:t"));
+
+        assertThat(regions.ask(id, resending(id, 1, 4000))).isInstanceOf(Answer.Overloaded.class);
+    }
+
+    private static Request resending(String id, long run, long gb) {
+        String region = id.substring(id.indexOf('@') + 1, id.length() - 1);
+        return new Request.ClaimAllowance(
+                id, region + 1, run, 1, Map.of(region + "0>" + region + 1, gb * 1_000_000_000));
     }
 
     @Test
