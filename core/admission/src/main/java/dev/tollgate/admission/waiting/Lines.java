@@ -205,15 +205,24 @@ final class Lines {
         if (free > wasFree || unreserved > wasUnreserved) {
             Offer own = lined.get(state.index) ? watchOf(state).toOwnLine : null;
             boolean wanted = own != null && open(own);
-            if ((wanted || free > 2 * wasFree || unreserved > 2 * wasUnreserved)
-                    && state.resource().kind() == Resource.Kind.COMPUTE) {
+            boolean isNews = wanted || free > 2 * wasFree || unreserved > 2 * wasUnreserved;
+            WaitingLine anywhere = isNews ? lineOfAnySite(state) : null;
+            if (anywhere != null) {
                 Watch watch = watchOf(state);
-                watch.toAnySite = watch.toAnySite == null ? new Offer(anySite, state) : watch.toAnySite;
+                watch.toAnySite = watch.toAnySite == null ? new Offer(anywhere, state) : watch.toAnySite;
                 open(watch.toAnySite);
             }
         }
         leastFree[state.index] = free;
         leastUnreserved[state.index] = unreserved;
+    }
+
+    private @Nullable WaitingLine lineOfAnySite(ResourceState state) {
+        Resource resource = state.resource();
+        if (resource.kind() == Resource.Kind.NAMED) {
+            return anyStock.get(NamedResources.nameIn(resource.name()));
+        }
+        return resource.kind() == Resource.Kind.COMPUTE ? anySite : null;
     }
 
     private void makeRoomFor(ResourceState state) {
