@@ -2,8 +2,8 @@
 
     hosts.py topology.json hosts.json --large HOST... --small HOST...
 
-Each region is a cell. Its first five sites get a large machine each, for a replica and an agent, and its other sites a small
-one. It writes the hosts file, and prints the options of `tollgate configure` that seat the replicas so.
+Each region is a cell. Its first five sites get a large machine each, for a replica and an agent, and its other
+sites a small one. It writes the hosts file, and prints the options of `tollgate configure` that seat the replicas.
 """
 
 from __future__ import annotations

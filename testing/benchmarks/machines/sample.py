@@ -1,6 +1,6 @@
 """Prints, as JSON, where one Linux machine's time went during a stretch of a run. `table.py` reads such files.
 
-    sample.py --from UNIX_TIME --seconds 45 --process replica=PID --node replica=URL --ca FILE --token-file FILE
+sample.py --from UNIX_TIME --seconds 45 --process replica=PID --node replica=URL --ca FILE --token-file FILE
 """
 
 from __future__ import annotations

@@ -2,7 +2,8 @@
 
     table.py --shares SHARE.json... --samples SAMPLE.json...
 
-The shares are the reports of `tollgate bench --share`, one for each cell in order. The samples are `sample.py`'s, one for each machine.
+The shares are the reports of `tollgate bench --share`, one for each cell in order.
+The samples are `sample.py`'s, one for each machine.
 """
 
 from __future__ import annotations
@@ -53,7 +54,11 @@ def rise(sample: Figures, role: str) -> Counter[str]:
 
 def role_of(sample: Figures) -> str:
     if "replica" in sample["last"]:
-        return "leader" if any(rise(sample, "replica")[name] for name in sample["last"]["replica"] if "leader_dec" in name) else "follower"
+        return (
+            "leader"
+            if any(rise(sample, "replica")[name] for name in sample["last"]["replica"] if "leader_dec" in name)
+            else "follower"
+        )
     return "load" if any("|load|" in name for name in sample["used"]) else "agent"
 
 
@@ -86,11 +91,26 @@ def print_phases(leaders: Sequence[Figures]) -> None:
     heading("at the leader, up to s", "% of decisions", *(f"{phase}, ms" for phase in PHASES))
     for band in sorted((band for band in counts if counts[band]), key=float):
         spent = (sums[f'tollgate_leader_phase_seconds_total{{band="{band}",phase="{phase}"}}'] for phase in PHASES)
-        row(band, f"{100 * counts[band] / sum(counts.values()):.2f}", *(1e3 * seconds / counts[band] for seconds in spent))
+        row(
+            band,
+            f"{100 * counts[band] / sum(counts.values()):.2f}",
+            *(1e3 * seconds / counts[band] for seconds in spent),
+        )
 
 
 def print_machines(by_role: dict[str, list[Figures]]) -> None:
-    heading("% of a machine: mean", "cores", "computing", "kernel and network", "stolen", "disk wait", "idle", "busiest's idle", "MB/s sent", "MB/s written")
+    heading(
+        "% of a machine: mean",
+        "cores",
+        "computing",
+        "kernel and network",
+        "stolen",
+        "disk wait",
+        "idle",
+        "busiest's idle",
+        "MB/s sent",
+        "MB/s written",
+    )
     for role, samples in by_role.items():
         shares = [
             [100 * state(sample, *states) / sample["cores"] for sample in samples]
@@ -122,7 +142,16 @@ def print_threads(by_role: dict[str, list[Figures]]) -> None:
 
 
 def print_cells(loads: Sequence[Figures], leaders: Sequence[Figures]) -> None:
-    heading("cell", "decided a second", "p50, ms", "p99, ms", "leader's thread, % running", "% waiting for a core", "machine, % idle", "% stolen")
+    heading(
+        "cell",
+        "decided a second",
+        "p50, ms",
+        "p99, ms",
+        "leader's thread, % running",
+        "% waiting for a core",
+        "machine, % idle",
+        "% stolen",
+    )
     for number, load in sorted(enumerate(loads), key=lambda each: -each[1]["wait_ms"]["p99"]):
         figures = [
             100 * share
@@ -135,7 +164,9 @@ def print_cells(loads: Sequence[Figures], leaders: Sequence[Figures]) -> None:
                 state(sample, "steal") / sample["cores"],
             )
         ]
-        row(f"r{number}", load["timed"]["decisions_per_s"], load["wait_ms"]["p50"], load["wait_ms"]["p99"], *figures[:4])
+        row(
+            f"r{number}", load["timed"]["decisions_per_s"], load["wait_ms"]["p50"], load["wait_ms"]["p99"], *figures[:4]
+        )
 
 
 def main() -> None:

@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A frame is a 4-byte length and a run of messages. A negative length is a receipt: it has no body, and its low bits
  * count the frames received. A cut or a paused peer closes nothing, so missing receipts are the only sign of them.
+ * A packet costs far more than its bytes, so a receipt leaves with the next frame, unless none comes soon.
  */
 public final class Connection<T> {
     /** Past this many unsent messages, more are dropped. */
@@ -32,7 +33,7 @@ public final class Connection<T> {
 
     private static final int HEADER_BYTES = 4;
     private static final int FULL_FRAME_BYTES = 64 << 10;
-    private static final long RECEIPT_DELAY_MS = 50;
+    private static final long RECEIPT_DELAY_MS = 100;
     private static final long IDLE_MS = 600_000;
     private static final long NEVER = Long.MAX_VALUE;
     private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
@@ -59,7 +60,8 @@ public final class Connection<T> {
     private int framesSent;
     private int framesReceived;
     private boolean inFrame;
-    private boolean receiptDue;
+    private long receiptOwedSinceMs = NEVER;
+    private boolean receiptTimerSet;
     private long lastReceiptMs = Monotonic.millis();
     private long midFrameAtMs;
 
@@ -225,7 +227,7 @@ public final class Connection<T> {
             framesSent++;
             lastSentMs = Monotonic.millis();
             awaitedSinceMs = Math.min(awaitedSinceMs, lastSentMs);
-            socket.write(Buffer.buffer(HEADER_BYTES + body.length)
+            socket.write(withOwedReceipt(Buffer.buffer(2 * HEADER_BYTES + body.length))
                     .appendInt(body.length)
                     .appendBytes(body));
         }
@@ -284,16 +286,35 @@ public final class Connection<T> {
     }
 
     private void sendReceiptSoon() {
-        if (!receiptDue) {
-            receiptDue = true;
-            loop.owner().setTimer(RECEIPT_DELAY_MS, timer -> {
-                receiptDue = false;
-                lastReceiptMs = Monotonic.millis();
-                if (socket != null && !closed()) {
-                    socket.write(Buffer.buffer(HEADER_BYTES).appendInt(receiptFor(framesReceived)));
-                }
-            });
+        if (receiptOwedSinceMs == NEVER) {
+            receiptOwedSinceMs = Monotonic.millis();
+            sendReceiptIfDue();
         }
+    }
+
+    private void sendReceiptIfDue() {
+        if (receiptTimerSet || receiptOwedSinceMs == NEVER || socket == null || closed()) {
+            return;
+        }
+        long leftMs = receiptOwedSinceMs + RECEIPT_DELAY_MS - Monotonic.millis();
+        if (leftMs <= 0) {
+            socket.write(withOwedReceipt(Buffer.buffer(HEADER_BYTES)));
+            return;
+        }
+        receiptTimerSet = true;
+        loop.owner().setTimer(leftMs, timer -> {
+            receiptTimerSet = false;
+            sendReceiptIfDue();
+        });
+    }
+
+    private Buffer withOwedReceipt(Buffer bytes) {
+        if (receiptOwedSinceMs == NEVER) {
+            return bytes;
+        }
+        receiptOwedSinceMs = NEVER;
+        lastReceiptMs = Monotonic.millis();
+        return bytes.appendInt(receiptFor(framesReceived));
     }
 
     private static int receiptFor(int frames) {

@@ -79,6 +79,30 @@ class ConnectionTest {
         }
     }
 
+    @Test
+    void aReceiptLeavesWithTheAnswerAndAloneIfNoneComes() throws Exception {
+        Mesh<String> answering = new Mesh<>(loops, null, String.class, (text, from) -> {
+            if (text.equals("ask")) {
+                from.send("answer");
+            }
+        });
+        answering.to(address).send("ask");
+        try (Socket accepted = peer.accept()) {
+            DataInputStream in = new DataInputStream(accepted.getInputStream());
+            DataOutputStream out = new DataOutputStream(accepted.getOutputStream());
+            byte[] ask = in.readNBytes(in.readInt());
+            out.write(ByteBuffer.allocate(8 + ask.length)
+                    .putInt(RECEIPT_FOR_ONE_FRAME)
+                    .putInt(ask.length)
+                    .put(ask)
+                    .array());
+            assertThat(in.readInt()).isEqualTo(RECEIPT_FOR_ONE_FRAME);
+            in.skipNBytes(in.readInt());
+            out.writeInt(0);
+            assertThat(in.readInt()).isEqualTo(RECEIPT_FOR_ONE_FRAME + 1);
+        }
+    }
+
     /** Receipts cannot pass the answers that are ahead of them. */
     @Test
     void aLongAnswerOnASlowLinkIsNotSilenceUntilItStops() throws Exception {

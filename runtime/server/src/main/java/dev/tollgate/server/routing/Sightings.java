@@ -42,6 +42,7 @@ public final class Sightings implements AutoCloseable {
     private final Path file;
     private final String cluster;
     private final ClusterConfig founding;
+    private final int resourcesHash;
 
     /** By the cell's number, which it keeps for ever. */
     private final Map<Integer, Envelope.Commit> furthest = new ConcurrentSkipListMap<>();
@@ -59,6 +60,7 @@ public final class Sightings implements AutoCloseable {
         this.file = file;
         cluster = Identity.of(founding, "").cluster();
         this.founding = founding;
+        resourcesHash = founding.resources().hashCode();
         clusterId = founding.clusterId();
         try {
             if (Files.exists(file)) {
@@ -97,11 +99,11 @@ public final class Sightings implements AutoCloseable {
     }
 
     /** A cluster's list of resources only grows. */
-    private boolean descendsFrom(long version, int resourceCount, long resourcesHash) {
+    private boolean descendsFrom(long version, int resourceCount, long hash) {
         List<String> resources = founding.resources();
         return version < founding.version()
                 && resourceCount <= resources.size()
-                && resources.subList(0, resourceCount).hashCode() == resourcesHash;
+                && resources.subList(0, resourceCount).hashCode() == hash;
     }
 
     Envelope.@Nullable Commit of(int cell) {
@@ -160,7 +162,7 @@ public final class Sightings implements AutoCloseable {
         return checked(LongStream.of(
                         founding.version(),
                         founding.resources().size(),
-                        founding.resources().hashCode(),
+                        resourcesHash,
                         seen.cell(),
                         seen.term(),
                         seen.index(),
