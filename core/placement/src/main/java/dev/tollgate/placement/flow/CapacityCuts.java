@@ -13,12 +13,13 @@ final class CapacityCuts {
     /**
      * No choice costs less than the base plus the prices of its sites.
      *
-     * @param prices by task and site
+     * @param prices by task and place in the scope
      * @param leastFrom by task: the least that it and the later ones can add
      */
     private record Cut(double base, double[][] prices, double[] leastFrom) {}
 
     private final Effort effort;
+    private final Scope scope;
     private final int tasks;
     private final List<Cut> cuts = new ArrayList<>();
     private final List<int[]> tried = new ArrayList<>();
@@ -32,7 +33,8 @@ final class CapacityCuts {
     private long stopAt;
     private int @Nullable [] best;
 
-    CapacityCuts(int tasks, Effort effort) {
+    CapacityCuts(int tasks, Scope scope, Effort effort) {
+        this.scope = scope;
         this.tasks = tasks;
         this.effort = effort;
         choice = new int[tasks];
@@ -60,7 +62,7 @@ final class CapacityCuts {
         for (Cut cut : cuts) {
             double sum = cut.base;
             for (int task = 0; task < tasks; task++) {
-                sum += cut.prices[task][sites[task]];
+                sum += cut.prices[task][scope.placeOf(sites[task])];
             }
             greatest = Math.max(greatest, sum);
         }
@@ -94,8 +96,8 @@ final class CapacityCuts {
         if (canStayUnderTarget(task, origin[task])) {
             choose(task + 1, moves);
         }
-        int sites = moves == 0 ? 0 : cuts.get(0).prices[task].length;
-        for (int site = 0; site < sites && wasExhaustive(); site++) {
+        for (int place = 0; moves > 0 && place < scope.size() && wasExhaustive(); place++) {
+            int site = scope.siteAt(place);
             if (site != origin[task] && canStayUnderTarget(task, site)) {
                 choose(task + 1, moves - 1);
             }
@@ -107,7 +109,7 @@ final class CapacityCuts {
         for (int index = 0; index < cuts.size(); index++) {
             effort.spend(1);
             Cut cut = cuts.get(index);
-            double sum = sums[task][index] + cut.prices[task][site];
+            double sum = sums[task][index] + cut.prices[task][scope.placeOf(site)];
             if (sum + cut.leastFrom[task + 1] >= target) {
                 return false;
             }

@@ -18,8 +18,8 @@ final class Curve {
     /** A large query gains nothing from segments that are tiny beside it. */
     private static final double SHARE_OF_DEMAND = 0.04;
 
-    final int resource;
-    final boolean affectsRoutes;
+    int resource;
+    boolean affectsRoutes;
 
     double free;
     double load;
@@ -44,8 +44,12 @@ final class Curve {
     private double[] ends = new double[2];
     private double[] slopes = new double[2];
 
-    Curve(ResourceCosts market, int resource, boolean affectsRoutes) {
+    Curve(ResourceCosts market) {
         this.market = market;
+    }
+
+    /** Makes it another resource's curve, which must then be opened. */
+    void assign(int resource, boolean affectsRoutes) {
         this.resource = resource;
         this.affectsRoutes = affectsRoutes;
     }

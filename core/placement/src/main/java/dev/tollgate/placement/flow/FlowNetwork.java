@@ -18,6 +18,9 @@ final class FlowNetwork {
     /** One past the estate's resources: the query's {@code max_usd}, which the solver treats as one more. */
     final int budget;
 
+    /** Nobody may change it. */
+    final Scope whole;
+
     final int[][] linksFrom;
     final int[][] linksInto;
     final int[] from;
@@ -43,6 +46,7 @@ final class FlowNetwork {
     FlowNetwork(Estate estate) {
         this.estate = estate;
         sites = estate.siteCount();
+        whole = Scope.whole(sites);
         budget = estate.resourceCount();
         from = new int[budget];
         to = new int[budget];

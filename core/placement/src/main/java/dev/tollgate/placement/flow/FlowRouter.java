@@ -3,6 +3,7 @@ package dev.tollgate.placement.flow;
 import static java.lang.Double.POSITIVE_INFINITY;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -82,16 +83,28 @@ final class FlowRouter {
         return best;
     }
 
+    /** Whether the result's site is down, or every copy of an input is, so that no route is worth looking for. */
+    boolean isCutOff(FlowDemand demand) {
+        for (Commodity commodity : demand.commodities) {
+            if (Arrays.stream(commodity.copies()).noneMatch(market::isUp)
+                    || (commodity.outputKbps() > 0 && !market.isUp(demand.resultSite))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Whether the task's inputs can get to the site, and its outputs away. If so, their routes are known. */
     boolean canRunAt(FlowTask task, int site) {
         refreshTrees(task, true);
         return site != NOWHERE && task.mayRunAt(site) && priceAt(task, site, 0, POSITIVE_INFINITY) < POSITIVE_INFINITY;
     }
 
-    /** For each site, a lower bound on the price of a whole task there. It is exact where it is under the bound. */
+    /** For each place of the scope, a lower bound on the price of a whole task there. It is exact where it is under the bound. */
     double[] sitePrices(FlowTask task, double bound) {
         PathTree lead = refreshTrees(task, false);
-        double[] prices = new double[network.sites];
+        Scope scope = market.scope();
+        double[] prices = new double[scope.size()];
         double beyond = POSITIVE_INFINITY;
         int near = 0;
         for (int site; (site = lead.nearest(near)) != PathTree.END; near++) {
@@ -100,26 +113,32 @@ final class FlowRouter {
                 break;
             }
         }
-        for (int site = 0; site < prices.length; site++) {
-            prices[site] = task.mayRunAt(site) ? beyond : POSITIVE_INFINITY;
+        for (int place = 0; place < prices.length; place++) {
+            prices[place] = task.mayRunAt(scope.siteAt(place)) ? beyond : POSITIVE_INFINITY;
         }
         for (int rank = 0; rank < near; rank++) {
             int site = lead.nearest(rank);
-            prices[site] = task.mayRunAt(site) && market.takesWork(site)
-                    ? plusNamed(
-                            priceAt(
-                                    task,
-                                    site,
-                                    market.curve(network.compute[site]).bend(task.millicores()),
-                                    bound),
-                            task.named(),
-                            site,
-                            Bend.ALONE,
-                            bound)
-                    : POSITIVE_INFINITY;
+            prices[scope.placeOf(site)] =
+                    task.mayRunAt(site) && market.takesWork(site) ? leastPriceAt(task, site, bound) : POSITIVE_INFINITY;
         }
         effort.spend(prices.length + 10L * near);
         return prices;
+    }
+
+    /** What the task costs at least, wherever it runs, or the bound if that is less. */
+    double leastPrice(FlowTask task, double bound) {
+        PathTree lead = refreshTrees(task, false);
+        double leadKbps = task.members()[0].kbps();
+        for (int rank = 0; lead.mayBeWithin(rank, bound / leadKbps); rank++) {
+            int site = lead.nearest(rank);
+            if (site == PathTree.END || leadPrice(task, site) >= bound) {
+                break;
+            }
+            if (task.mayRunAt(site) && market.takesWork(site)) {
+                bound = Math.min(bound, leastPriceAt(task, site, bound));
+            }
+        }
+        return bound;
     }
 
     /** The price of the cheapest column of one input at a site. Past the bound it is only a lower bound. */
@@ -157,6 +176,13 @@ final class FlowRouter {
     private double leadPrice(FlowTask task, int site) {
         Commodity lead = task.members()[0];
         return lead.kbps() * fromCopies.get(lead.input()).distanceTo(site, POSITIVE_INFINITY);
+    }
+
+    /** A whole task pays the rise of its site's curves too, whatever else runs there. */
+    private double leastPriceAt(FlowTask task, int site, double bound) {
+        double bend = task.whole() ? market.curve(network.compute[site]).bend(task.millicores()) : 0;
+        return plusNamed(
+                priceAt(task, site, bend, bound), task.named(), site, task.whole() ? Bend.ALONE : Bend.NONE, bound);
     }
 
     private double priceAt(FlowTask task, int site, double bend, double bound) {

@@ -23,10 +23,13 @@ final class FlowSolver {
     /** The columns that keep to the present sites. */
     private final List<Column> columns = new ArrayList<>();
 
+    private final double ceiling;
     private double slack;
     private boolean converged;
+    private boolean tooDear;
 
-    FlowSolver(FlowDemand demand, ResourceCosts market, FlowRouter router, Basis basis) {
+    FlowSolver(FlowDemand demand, ResourceCosts market, FlowRouter router, Basis basis, double ceiling) {
+        this.ceiling = ceiling;
         this.demand = demand;
         this.market = market;
         this.router = router;
@@ -58,6 +61,12 @@ final class FlowSolver {
         return improve(start, sites);
     }
 
+    /** Improves a flow that an earlier search found. */
+    Flow resumed(Flow known) {
+        known.parts().stream().map(Flow.Part::column).distinct().forEach(columns::add);
+        return restart(largestColumns(known), known.sites());
+    }
+
     /** The cheapest flow with other sites for the whole tasks. Null if one of them cannot get to its site. */
     @Nullable
     Flow moved(Flow known, int[] sites) {
@@ -73,6 +82,10 @@ final class FlowSolver {
                 }
             }
         }
+        return restart(start, sites);
+    }
+
+    private Flow restart(Column[] start, int[] sites) {
         keepColumnsFor(start, sites);
         market.unloadAll();
         for (Column column : start) {
@@ -84,6 +97,11 @@ final class FlowSolver {
     /** Whether the last flow is the cheapest for its sites, to within the gap. Only then do its prices prove anything. */
     boolean converged() {
         return converged;
+    }
+
+    /** Whether the last flow's prices prove that no flow, at any sites, is under the {@link Ceiling}. */
+    boolean allAreTooDear() {
+        return tooDear;
     }
 
     /** The most that the splittable inputs of the last flow could still save. */
@@ -122,10 +140,16 @@ final class FlowSolver {
     private Flow improve(Column[] start, int[] sites) {
         basis.start(start);
         double cost;
+        double overCeiling;
         do {
             converged = basis.optimize(columns);
             cost = market.totalCost();
-        } while (converged && addCheaperColumns(sites) > GAP * cost && basis.canImprove(columns));
+            overCeiling = market.fits() ? cost - ceiling : 0;
+            tooDear = converged && overCeiling > 0 && Ceiling.cannotSave(overCeiling, demand, basis, router);
+        } while (converged
+                && !tooDear
+                && addCheaperColumns(sites) > Math.max(GAP * cost, overCeiling)
+                && basis.canImprove(columns));
         List<Flow.Part> parts = new ArrayList<>(start.length + 2);
         for (Column column : columns) {
             if (column.share > TRACE) {

@@ -1,14 +1,11 @@
 package dev.tollgate.placement.flow;
 
-import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Dijkstra's search, from some sites or toward one. It goes only as far as it is asked to, and can go on later. */
 final class PathTree {
-    static final int END = -1;
-    private static final int UNSEEN = -1;
-    private static final int SETTLED = -2;
+    static final int END = Frontier.END;
 
     private final ResourceCosts market;
     private final Effort effort;
@@ -17,15 +14,10 @@ final class PathTree {
     private final int[] nearEnd;
     private final boolean outward;
 
+    private final Frontier frontier;
     private final double[] distance;
     private final int[] via;
-    /** A site's place in the heap, or one of the two marks. */
-    private final int[] place;
-
-    private final int[] heap;
     private final int[] settled;
-    private int heapSize;
-    private int settledCount;
     /** Links are followed only when the search goes on, which spares looking up their prices. */
     private int expandedCount;
 
@@ -40,11 +32,10 @@ final class PathTree {
         links = outward ? network.linksFrom : network.linksInto;
         farEnd = outward ? network.to : network.from;
         nearEnd = outward ? network.from : network.to;
-        distance = new double[network.sites];
-        via = new int[network.sites];
-        place = new int[network.sites];
-        heap = new int[network.sites];
-        settled = new int[network.sites];
+        frontier = new Frontier(network.sites);
+        distance = frontier.distance;
+        via = frontier.via;
+        settled = frontier.settled;
     }
 
     /**
@@ -59,31 +50,29 @@ final class PathTree {
         }
         this.allowed = allowed;
         version = market.routeVersion();
-        Arrays.fill(place, UNSEEN);
-        heapSize = 0;
-        settledCount = 0;
+        frontier.clear();
         expandedCount = 0;
         for (int root : roots) {
             if (market.isUp(root)) {
-                offer(root, 0, END);
+                frontier.offer(root, 0, END);
             }
         }
     }
 
     /** The site of that rank in order of distance, or {@link #END}. Ranks are asked for in order. */
     int nearest(int rank) {
-        return rank < settledCount || settleNext() ? settled[rank] : END;
+        return rank < frontier.settledCount() || settleNext() ? settled[rank] : END;
     }
 
     /** Whether the site of that rank may be nearer than the limit. The bill alone often shows that it is not. */
     boolean mayBeWithin(int rank, double limit) {
-        if (rank < settledCount || (heapSize > 0 && distance[heap[0]] < limit)) {
+        if (rank < frontier.settledCount() || frontier.nextDistance() < limit) {
             return true;
         }
-        if (expandedCount < settledCount) {
+        if (expandedCount < frontier.settledCount()) {
             int site = settled[expandedCount];
             for (int link : links[site]) {
-                if (place[farEnd[link]] != SETTLED && distance[site] + market.leastLinkPrice(link) < limit) {
+                if (!frontier.isSettled(farEnd[link]) && distance[site] + market.leastLinkPrice(link) < limit) {
                     return true;
                 }
             }
@@ -93,9 +82,10 @@ final class PathTree {
 
     /** The distance, or infinity if there is no route. Past the limit it may be any lower bound that is not below it. */
     double distanceTo(int site, double limit) {
-        while (place[site] != SETTLED) {
-            if (settledCount > 0 && distance[settled[settledCount - 1]] >= limit) {
-                return distance[settled[settledCount - 1]];
+        while (!frontier.isSettled(site)) {
+            int last = frontier.settledCount() - 1;
+            if (last >= 0 && distance[settled[last]] >= limit) {
+                return distance[settled[last]];
             }
             if (!settleNext()) {
                 return Double.POSITIVE_INFINITY;
@@ -118,37 +108,29 @@ final class PathTree {
     }
 
     private boolean settleNext() {
-        if (expandedCount < settledCount) {
+        if (expandedCount < frontier.settledCount()) {
             expand(settled[expandedCount++]);
         }
-        if (heapSize == 0) {
-            return false;
-        }
-        int site = heap[0];
-        if (--heapSize > 0) {
-            sink(heap[heapSize]);
-        }
-        place[site] = SETTLED;
-        settled[settledCount++] = site;
-        return true;
+        return frontier.settleNext() != END;
     }
 
     private void expand(int site) {
         effort.spend(8L + 2L * links[site].length);
+        Scope scope = market.scope();
         for (int link : links[site]) {
             int next = farEnd[link];
-            if (place[next] == SETTLED
-                    || (place[next] != UNSEEN && distance[next] <= distance[site] + market.leastLinkPrice(link))) {
+            if (!scope.has(next) || !frontier.improves(next, distance[site] + market.leastLinkPrice(link))) {
                 continue;
             }
-            if ((allowed == null || allowed.get(next)) && market.isReachable(link) && market.isUp(next)) {
-                offer(next, distance[site] + length(link), link);
+            double price = allowed == null || allowed.get(next) ? market.linkPrice(link) : Double.POSITIVE_INFINITY;
+            if (price < Double.POSITIVE_INFINITY) {
+                frontier.offer(next, distance[site] + length(link, price), link);
             }
         }
     }
 
-    private double length(int link) {
-        double length = market.linkPrice(link);
+    private double length(int link, double price) {
+        double length = price;
         if (wholeKbps > 0) {
             Curve curve = market.curve(link);
             double excess = curve.load + wholeKbps - curve.free;
@@ -157,40 +139,6 @@ final class PathTree {
                 length += market.penalty() * excess / wholeKbps;
             }
         }
-        return Math.max(0, length);
-    }
-
-    private void offer(int site, double length, int link) {
-        if (place[site] != UNSEEN && distance[site] <= length) {
-            return;
-        }
-        distance[site] = length;
-        via[site] = link;
-        int at = place[site] == UNSEEN ? heapSize++ : place[site];
-        while (at > 0 && distance[heap[(at - 1) / 2]] > length) {
-            put(heap[(at - 1) / 2], at);
-            at = (at - 1) / 2;
-        }
-        put(site, at);
-    }
-
-    private void sink(int site) {
-        int at = 0;
-        for (int child = 1; child < heapSize; child = 2 * at + 1) {
-            if (child + 1 < heapSize && distance[heap[child + 1]] < distance[heap[child]]) {
-                child++;
-            }
-            if (distance[heap[child]] >= distance[site]) {
-                break;
-            }
-            put(heap[child], at);
-            at = child;
-        }
-        put(site, at);
-    }
-
-    private void put(int site, int at) {
-        heap[at] = site;
-        place[site] = at;
+        return length > 0 ? length : 0;
     }
 }

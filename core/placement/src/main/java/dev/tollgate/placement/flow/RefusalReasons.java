@@ -6,7 +6,6 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.placement.AvailableCapacity;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Finds why a query has no placement, by solving it again with one obstacle after another taken away. */
@@ -25,27 +24,33 @@ final class RefusalReasons {
         estate = network.estate;
     }
 
-    Rejection explain(FlowDemand planned, AvailableCapacity room, SolverOutcome failed) {
+    /**
+     * @param near where each search starts
+     * @param failed the outcome for the whole graph
+     * @param metUnreachable false if no unreachable resource had a part in that outcome
+     */
+    Rejection explain(
+            FlowDemand planned, Scope near, AvailableCapacity room, SolverOutcome failed, boolean metUnreachable) {
         FlowDemand demand = planned.asAsked();
         AvailableCapacity asBuilt = FreeCapacities.asBuilt(estate, room);
-        SolverOutcome ideal = solver.solve(demand, asBuilt, Bill.UNWEIGHTED);
+        SolverOutcome ideal = solver.solve(near, demand, asBuilt, Bill.UNWEIGHTED);
         if (ideal.impossible()) {
-            return forGood(demand, asBuilt, ideal);
+            return forGood(demand, near, asBuilt, ideal);
         }
         if (ideal.fitting() == null) {
             // Beside very large rates, the solver cannot tell a few cores too many from its own errors.
             FlowDemand cores = demand.coresOnly();
-            SolverOutcome relaxed = solver.solve(cores, asBuilt, Bill.UNWEIGHTED);
+            SolverOutcome relaxed = solver.solve(near, cores, asBuilt, Bill.UNWEIGHTED);
             if (relaxed.impossible()) {
-                return forGood(cores, asBuilt, relaxed);
+                return forGood(cores, near, asBuilt, relaxed);
             }
         }
-        Rejection cutOff = unreachable(demand, room, ideal);
+        Rejection cutOff = unreachable(demand, near, room, ideal, metUnreachable || demand != planned);
         if (cutOff != null) {
             return cutOff;
         }
         List<Blocker> full = blockers.full(demand, room, failed.nearest(), ideal.nearest());
-        Flow dearer = demand.hasBudget() ? fitting(planned.withoutBudget(), room) : null;
+        Flow dearer = demand.hasBudget() ? fitting(planned.withoutBudget(), near, room) : null;
         if (dearer != null && !tally.of(dearer.parts()).isWithinBudget(demand)) {
             return rejection(demand, Reasons.OVER_BUDGET, true, full, messages.overBudgetNow(tally.usd()));
         }
@@ -57,9 +62,9 @@ final class RefusalReasons {
                 failed.impossible() ? messages.noCapacity(full) : messages.notFound(full));
     }
 
-    private Rejection forGood(FlowDemand demand, AvailableCapacity asBuilt, SolverOutcome ideal) {
+    private Rejection forGood(FlowDemand demand, Scope near, AvailableCapacity asBuilt, SolverOutcome ideal) {
         SolverOutcome unlimited =
-                demand.hasBudget() ? solver.solve(demand.withoutBudget(), asBuilt, Bill.UNWEIGHTED) : ideal;
+                demand.hasBudget() ? solver.solve(near, demand.withoutBudget(), asBuilt, Bill.UNWEIGHTED) : ideal;
         if (!unlimited.impossible()) {
             Flow cheapest = unlimited.fitting();
             Double usd = cheapest == null ? null : tally.of(cheapest.parts()).usd();
@@ -71,24 +76,24 @@ final class RefusalReasons {
     }
 
     /** The rejection, if the query would fit now with what is unreachable, or cannot ever fit without it. */
-    private @Nullable Rejection unreachable(FlowDemand demand, AvailableCapacity room, SolverOutcome ideal) {
-        if (IntStream.range(0, estate.resourceCount()).allMatch(room::reachable)) {
+    private @Nullable Rejection unreachable(
+            FlowDemand demand, Scope near, AvailableCapacity room, SolverOutcome ideal, boolean mayFitWithIt) {
+        Flow wanted = mayFitWithIt ? fitting(demand, near, FreeCapacities.reconnected(estate, room)) : null;
+        Flow flow = wanted == null ? ideal.nearest() : wanted;
+        List<Blocker> silent = flow == null ? List.of() : blockers.unreachable(demand, room, flow);
+        if (wanted == null
+                && !silent.isEmpty()
+                && !solver.solve(near, demand, FreeCapacities.asBuiltWithinReach(estate, room), Bill.UNWEIGHTED)
+                        .impossible()) {
             return null;
         }
-        Flow wanted = fitting(demand, FreeCapacities.reconnected(estate, room));
-        if (wanted == null
-                && solver.solve(demand, FreeCapacities.asBuiltWithinReach(estate, room), Bill.UNWEIGHTED)
-                        .impossible()) {
-            wanted = ideal.nearest();
-        }
-        List<Blocker> silent = wanted == null ? List.of() : blockers.unreachable(demand, room, wanted);
         return silent.isEmpty()
                 ? null
                 : rejection(demand, Reasons.UNREACHABLE, true, silent, messages.unreachable(silent));
     }
 
-    private @Nullable Flow fitting(FlowDemand demand, AvailableCapacity room) {
-        return solver.solve(demand, room, Bill.UNWEIGHTED).fitting();
+    private @Nullable Flow fitting(FlowDemand demand, Scope near, AvailableCapacity room) {
+        return solver.solve(near, demand, room, Bill.UNWEIGHTED).fitting();
     }
 
     private static Rejection rejection(

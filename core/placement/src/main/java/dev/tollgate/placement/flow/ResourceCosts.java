@@ -3,6 +3,7 @@ package dev.tollgate.placement.flow;
 import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.Costs;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /** The prices and loads of one search. A resource is looked up only when the search first comes to it. */
@@ -10,15 +11,28 @@ final class ResourceCosts {
     /** Makes the shorter of two equally dear routes win. */
     private static final double COST_OF_A_HOP = 1e-9;
 
+    private static final byte UNKNOWN = 0;
+    private static final byte UP = 1;
+    private static final byte DOWN = 2;
+
     private final FlowNetwork network;
-    private final Curve[] curves;
-    private final long[] openedIn;
-    private final long[] checkedIn;
-    private final boolean[] reachable;
+    /** Curves are dealt out in the order in which they are needed, so that every plan uses the same few cache lines. */
+    private Curve[] curves = {};
+
+    private int opened;
+    /** By resource: one more than the place of its curve, or 0. */
+    private final int[] places;
+    /** By resource, a copy of its curve's price, or NaN. A search for routes reads nothing else of most links. */
+    private final double[] prices;
+    /** By site. */
+    private final byte[] health;
+
+    private final Scope checked;
     private final List<Curve> loaded = new ArrayList<>();
-    private long search;
+    private long unreachableMet;
     private long routeVersion;
 
+    private Scope scope;
     private AvailableCapacity room;
     private Costs costs = Bill.UNWEIGHTED;
     private double totalKbps;
@@ -31,14 +45,18 @@ final class ResourceCosts {
 
     ResourceCosts(FlowNetwork network) {
         this.network = network;
+        scope = network.whole;
         room = FreeCapacities.asBuilt(network.estate);
-        curves = new Curve[network.budget + 1];
-        for (int resource = 0; resource < curves.length; resource++) {
-            curves[resource] = new Curve(this, resource, resource == network.budget || network.isLink(resource));
-        }
-        openedIn = new long[curves.length];
-        checkedIn = new long[curves.length];
-        reachable = new boolean[curves.length];
+        places = new int[network.budget + 1];
+        prices = new double[network.budget + 1];
+        Arrays.fill(prices, Double.NaN);
+        health = new byte[network.sites];
+        checked = new Scope(network.sites);
+    }
+
+    /** Searches that are opened from now on come only to those sites. */
+    void keepWithin(Scope sites) {
+        scope = sites;
     }
 
     /** Starts a search in which each unit of overflow costs the penalty. */
@@ -53,26 +71,23 @@ final class ResourceCosts {
         budgetPerKbps = demand.budgetPartsPerUsd * demand.gbPerKbps;
         dearestCost = 0;
         loaded.clear();
-        search++;
+        forgetResources();
         routeVersion++;
-        openedIn[network.budget] = search;
-        curves[network.budget].open(demand.budgetParts, 0, 0, 0, 0);
+        nextCurve(network.budget).open(demand.budgetParts, 0, 0, 0, 0);
+        prices[network.budget] = curve(network.budget).price;
     }
 
     Curve curve(int resource) {
-        Curve curve = curves[resource];
-        if (openedIn[resource] != search) {
-            openCurve(curve);
-        }
-        return curve;
+        return places[resource] == 0 ? openCurve(resource) : curves[places[resource] - 1];
     }
 
-    /** The price of one more kbit/s, with what it takes of the budget. */
+    /** The price of one more kbit/s, with what it takes of the budget. It is infinite if the link cannot be used. */
     double linkPrice(int link) {
-        double price = curve(link).price;
-        return budgetPerKbps == 0
-                ? price
-                : price + curves[network.budget].price * budgetPerKbps * network.usdPerGb[link];
+        double price = prices[link];
+        if (Double.isNaN(price)) {
+            price = isUsable(link) ? openCurve(link).price : Double.POSITIVE_INFINITY;
+        }
+        return budgetPerKbps == 0 ? price : price + prices[network.budget] * budgetPerKbps * network.usdPerGb[link];
     }
 
     /** What a link costs at least, which is known without looking up its price. */
@@ -80,16 +95,22 @@ final class ResourceCosts {
         return billPerKbps * network.usdPerGb[link];
     }
 
-    boolean isReachable(int resource) {
-        if (checkedIn[resource] != search) {
-            checkedIn[resource] = search;
-            reachable[resource] = room.reachable(resource);
-        }
-        return reachable[resource];
+    /** Whether the link and both of its ends answer. */
+    boolean isUsable(int link) {
+        return isUp(network.from[link]) && isUp(network.to[link]) && isReachable(link);
     }
 
     boolean isUp(int site) {
-        return isReachable(network.compute[site]);
+        if (health[site] == UNKNOWN) {
+            checked.add(site);
+            health[site] = isReachable(network.compute[site]) ? UP : DOWN;
+        }
+        return health[site] == UP;
+    }
+
+    /** A count that grows whenever a search comes to something unreachable. */
+    long unreachableMet() {
+        return unreachableMet;
     }
 
     boolean takesWork(int site) {
@@ -115,6 +136,7 @@ final class ResourceCosts {
             routeVersion++;
         }
         curve.price = price;
+        prices[curve.resource] = price;
     }
 
     void noteLoaded(Curve curve) {
@@ -175,6 +197,10 @@ final class ResourceCosts {
         return true;
     }
 
+    Scope scope() {
+        return scope;
+    }
+
     Costs costs() {
         return costs;
     }
@@ -197,9 +223,40 @@ final class ResourceCosts {
         return Curve.overflows(curve.load - 1e-6, curve.free);
     }
 
-    private void openCurve(Curve curve) {
-        int resource = curve.resource;
-        openedIn[resource] = search;
+    private boolean isReachable(int resource) {
+        boolean reachable = room.reachable(resource);
+        unreachableMet += reachable ? 0 : 1;
+        return reachable;
+    }
+
+    private void forgetResources() {
+        while (opened > 0) {
+            int resource = curves[--opened].resource;
+            places[resource] = 0;
+            prices[resource] = Double.NaN;
+        }
+        for (int place = 0; place < checked.size(); place++) {
+            health[checked.siteAt(place)] = UNKNOWN;
+        }
+        checked.clear();
+    }
+
+    private Curve nextCurve(int resource) {
+        if (opened == curves.length) {
+            Curve[] more = Arrays.copyOf(curves, 2 * opened + 16);
+            for (int place = opened; place < more.length; place++) {
+                more[place] = new Curve(this);
+            }
+            curves = more;
+        }
+        Curve curve = curves[opened++];
+        places[resource] = opened;
+        curve.assign(resource, resource == network.budget || network.isLink(resource));
+        return curve;
+    }
+
+    private Curve openCurve(int resource) {
+        Curve curve = nextCurve(resource);
         long capacity = room.capacity(resource);
         long headroom = capacity - room.used(resource);
         if (curve.affectsRoutes) {
@@ -210,5 +267,7 @@ final class ResourceCosts {
             double demand = kind < 0 ? totalMillicores : totalNamed[kind];
             curve.open((double) room.free(resource), (double) capacity, (double) headroom, demand, 0);
         }
+        prices[resource] = curve.price;
+        return curve;
     }
 }

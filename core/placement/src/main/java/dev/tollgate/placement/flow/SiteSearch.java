@@ -26,32 +26,42 @@ final class SiteSearch {
     private final Effort effort;
     private final FlowSolver solver;
     private final CapacityCuts cuts;
+    private final double ceiling;
     /** Whether every choice tried so far is proved to overflow. */
     private boolean triedOnesOverflow = true;
 
     private boolean impossible;
 
-    SiteSearch(FlowDemand demand, ResourceCosts market, FlowRouter router, Basis basis, Effort effort) {
+    SiteSearch(FlowDemand demand, ResourceCosts market, FlowRouter router, Basis basis, Effort effort, double ceiling) {
+        this.ceiling = ceiling;
         this.demand = demand;
         this.market = market;
         this.router = router;
         this.basis = basis;
         this.effort = effort;
-        solver = new FlowSolver(demand, market, router, basis);
-        cuts = new CapacityCuts(demand.wholeTasks, effort);
+        solver = new FlowSolver(demand, market, router, basis, ceiling);
+        cuts = new CapacityCuts(demand.wholeTasks, market.scope(), effort);
     }
 
     /** @param firstSites by task, where to start from, or null to let the prices say */
     SolverOutcome run(int @Nullable [] firstSites) {
-        Flow best = solver.first(firstSites);
-        if (best == null) {
-            return new SolverOutcome(null, true);
-        }
+        Flow first = solver.first(firstSites);
+        return first == null ? new SolverOutcome(null, true) : improve(first);
+    }
+
+    /** Goes on from a flow that was found among fewer sites. */
+    SolverOutcome resume(Flow known) {
+        return improve(solver.resumed(known));
+    }
+
+    private SolverOutcome improve(Flow first) {
+        Flow best = first;
         if (best.fits() && demand.wholeTasks == 0) {
             return new SolverOutcome(best, false);
         }
         Flow last = best;
-        for (int failures = 0; (failures < PATIENCE || hasFewTasks()) && solver.converged(); ) {
+        for (int failures = 0;
+                (failures < PATIENCE || hasFewTasks()) && solver.converged() && !solver.allAreTooDear(); ) {
             if (last != null) {
                 learnFrom(last);
             }
@@ -93,7 +103,7 @@ final class SiteSearch {
     }
 
     private int @Nullable [] cheaperChoice(Flow best) {
-        double target = best.cost() * (1 - WORTH_TRYING);
+        double target = Math.min(ceiling, best.cost() * (1 - WORTH_TRYING));
         int[] sites = cuts.mostPromising(best.sites(), 1, target, STEPS_FOR_ONE_CHOICE);
         return sites != null || demand.wholeTasks < 2
                 ? sites

@@ -11,29 +11,77 @@ final class Solver {
     /** One unit of overflow costs this many times what a placement is expected to cost at most. */
     private static final double PENALTY_FACTOR = 1e3;
 
+    /**
+     * @param known a flow of the same demand to go on from
+     * @param ceiling see {@link Ceiling}
+     */
+    private record Start(@Nullable Flow known, double ceiling) {
+        static final Start AFRESH = new Start(null, Ceiling.NONE);
+    }
+
     private final FlowNetwork network;
     private final Effort effort = new Effort();
     private final ResourceCosts market;
     private final FlowRouter router;
     private final Basis basis;
+    private final Bottlenecks bottlenecks;
 
-    Solver(FlowNetwork network) {
+    Solver(FlowNetwork network, FlowTotals tally) {
         this.network = network;
         market = new ResourceCosts(network);
         router = new FlowRouter(network, market, effort);
         basis = new Basis(market, effort);
+        bottlenecks = new Bottlenecks(network, market, tally);
     }
 
-    SolverOutcome solve(FlowDemand demand, AvailableCapacity room, Costs costs) {
-        SolverOutcome outcome = inAnyShares(demand, room, costs);
+    /** The cheapest flow among the near sites, or if none fits there, among all. */
+    SolverOutcome solve(Scope near, FlowDemand demand, AvailableCapacity room, Costs costs) {
+        SolverOutcome outcome = solveWithin(near, demand, room, costs);
+        return outcome.fitting() != null || near.isWhole()
+                ? outcome
+                : widen(outcome.nearest(), Ceiling.NONE, demand, room, costs);
+    }
+
+    /** Its proofs hold only for the scope. */
+    SolverOutcome solveWithin(Scope scope, FlowDemand demand, AvailableCapacity room, Costs costs) {
+        market.keepWithin(scope);
+        return inWholeUnits(Start.AFRESH, demand, room, costs);
+    }
+
+    /**
+     * Searches the whole graph, unless a cut proves that nothing fits. If every flow is above the ceiling, it returns one of
+     * them, which need not be the cheapest.
+     *
+     * @param known the nearest flow among fewer sites, if there was a route
+     */
+    SolverOutcome widen(@Nullable Flow known, double ceiling, FlowDemand demand, AvailableCapacity room, Costs costs) {
+        market.keepWithin(network.whole);
+        if (known == null || !known.fits()) {
+            open(demand, room, costs, 1);
+            if (known == null ? router.isCutOff(demand) : bottlenecks.proveTooTight(demand, room, known)) {
+                return new SolverOutcome(known, true);
+            }
+        }
+        // A flow that was rounded to whole units may be one of another demand.
+        boolean goesOn = known != null && known.fits() && !demand.hasSteps;
+        return inWholeUnits(goesOn ? new Start(known, ceiling) : Start.AFRESH, demand, room, costs);
+    }
+
+    /** A count that grows whenever a search or a proof comes to something unreachable. */
+    long unreachableMet() {
+        return market.unreachableMet();
+    }
+
+    private SolverOutcome inWholeUnits(Start start, FlowDemand demand, AvailableCapacity room, Costs costs) {
+        SolverOutcome outcome = inAnyShares(start, demand, room, costs);
         return demand.hasSteps
                 ? new WholeUnits(network, market, router, room, costs)
-                        .of(demand, outcome, other -> inAnyShares(other, room, costs))
+                        .of(demand, outcome, other -> inAnyShares(Start.AFRESH, other, room, costs))
                 : outcome;
     }
 
-    private SolverOutcome inAnyShares(FlowDemand demand, AvailableCapacity room, Costs costs) {
-        SolverOutcome outcome = cheapest(demand, room, costs);
+    private SolverOutcome inAnyShares(Start start, FlowDemand demand, AvailableCapacity room, Costs costs) {
+        SolverOutcome outcome = cheapest(start, demand, room, costs);
         Flow nearest = outcome.nearest();
         if (nearest == null || nearest.fits() || outcome.impossible() || !effort.isSpent()) {
             return outcome;
@@ -43,20 +91,20 @@ final class Solver {
         return repaired == null ? outcome : new SolverOutcome(repaired, false);
     }
 
-    private SolverOutcome cheapest(FlowDemand demand, AvailableCapacity room, Costs costs) {
+    private SolverOutcome cheapest(Start start, FlowDemand demand, AvailableCapacity room, Costs costs) {
         double gb = demand.totalKbps * demand.gbPerKbps;
         double expected = 1 + costs.usdWeight() * gb * network.dearestUsdPerGb * Math.max(1, network.sites / 10.0);
-        SolverOutcome outcome = search(demand, room, costs, expected, null);
+        SolverOutcome outcome = search(start, demand, room, costs, expected, null);
         if (outcome.fitting() == null && market.dearestCost() > 10 * expected) {
             // Prices were so high that an overflow may have looked like a bargain.
-            return search(demand, room, costs, market.dearestCost(), null);
+            return search(Start.AFRESH, demand, room, costs, market.dearestCost(), null);
         }
         Flow nearest = outcome.nearest();
         if (costs instanceof Bill && !outcome.impossible() && nearest != null && HomePacking.mayBeat(demand, nearest)) {
             int[] homes = HomePacking.find(network, demand, room);
             Flow atHome = homes == null
                     ? null
-                    : search(demand, room, costs, expected, homes).fitting();
+                    : search(Start.AFRESH, demand, room, costs, expected, homes).fitting();
             if (atHome != null && (!nearest.fits() || atHome.cost() < nearest.cost())) {
                 return new SolverOutcome(atHome, false);
             }
@@ -65,9 +113,15 @@ final class Solver {
     }
 
     private SolverOutcome search(
-            FlowDemand demand, AvailableCapacity room, Costs costs, double expectedCost, int @Nullable [] firstSites) {
+            Start start,
+            FlowDemand demand,
+            AvailableCapacity room,
+            Costs costs,
+            double expectedCost,
+            int @Nullable [] firstSites) {
         open(demand, room, costs, PENALTY_FACTOR * expectedCost);
-        return new SiteSearch(demand, market, router, basis, effort).run(firstSites);
+        SiteSearch search = new SiteSearch(demand, market, router, basis, effort, start.ceiling);
+        return start.known == null ? search.run(firstSites) : search.resume(start.known);
     }
 
     private void open(FlowDemand demand, AvailableCapacity room, Costs costs, double penalty) {

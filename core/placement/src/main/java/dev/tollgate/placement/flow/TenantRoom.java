@@ -36,24 +36,25 @@ final class TenantRoom {
     }
 
     /** The flow stays as it is if no other keeps to the limits, so that the caller sees which one it exceeds. */
-    Kept keep(FlowDemand demand, Flow cheapest, AvailableCapacity room, Costs costs) {
+    Kept keep(FlowDemand demand, Flow cheapest, Scope scope, AvailableCapacity room, Costs costs) {
         if (holds(demand, cheapest.parts(), room)) {
             return new Kept(demand, cheapest);
         }
         FlowDemand capped = room.microUsdLeft() == Long.MAX_VALUE ? demand : demand.cappedAt(room.microUsdLeft() / 1e6);
-        Flow flow = tally.microUsd() <= room.microUsdLeft() ? cheapest : fitting(capped, room, costs);
+        Flow flow = tally.microUsd() <= room.microUsdLeft() ? cheapest : fitting(capped, scope, room, costs);
         if (flow != null && tally.of(flow.parts()).kbps() > kbpsLeft(demand, room)) {
-            flow = tolled(capped, room, costs, (1 + tally.cost(costs)) / tally.kbps());
+            flow = tolled(capped, scope, room, costs, (1 + tally.cost(costs)) / tally.kbps());
         }
         return flow != null && holds(demand, flow.parts(), room) ? new Kept(capped, flow) : new Kept(demand, cheapest);
     }
 
     /** The highest toll goes first, since it shows whether any will do. */
-    private @Nullable Flow tolled(FlowDemand demand, AvailableCapacity room, Costs costs, double costPerKbps) {
+    private @Nullable Flow tolled(
+            FlowDemand demand, Scope scope, AvailableCapacity room, Costs costs, double costPerKbps) {
         Flow found = null;
         for (int step = TOLLS - 2; step >= -1; step--) {
-            Flow flow =
-                    fitting(demand, room, new Toll(network, costs, costPerKbps * StrictMath.pow(TOLL_GROWTH, step)));
+            Flow flow = fitting(
+                    demand, scope, room, new Toll(network, costs, costPerKbps * StrictMath.pow(TOLL_GROWTH, step)));
             if (flow == null || !holds(demand, flow.parts(), room)) {
                 break;
             }
@@ -62,8 +63,8 @@ final class TenantRoom {
         return found;
     }
 
-    private @Nullable Flow fitting(FlowDemand demand, AvailableCapacity room, Costs costs) {
-        Flow flow = solver.solve(demand, room, costs).fitting();
+    private @Nullable Flow fitting(FlowDemand demand, Scope scope, AvailableCapacity room, Costs costs) {
+        Flow flow = solver.solveWithin(scope, demand, room, costs).fitting();
         return flow != null && tally.of(flow.parts()).fits(demand, room) ? flow : null;
     }
 

@@ -23,12 +23,20 @@ final class RandomCases {
     /** Now and then a size is up to this many times smaller than usual, or its square root times larger. */
     private final double stretch;
 
+    /** That two sites are linked, if they are not next in line. */
+    private final double linkChance;
+
     private RandomCases(long seed, double stretch) {
+        this(seed, stretch, 2, 6);
+    }
+
+    private RandomCases(long seed, double stretch, int fewestSites, int choices) {
         this.stretch = stretch;
         random = new Random(seed * 0x9E3779B97F4A7C15L);
-        names = IntStream.range(0, 2 + random.nextInt(6))
+        names = IntStream.range(0, fewestSites + random.nextInt(choices))
                 .mapToObj(site -> "s" + site)
                 .toList();
+        linkChance = names.size() < 10 ? 0.4 : between(0.3, 6) / names.size();
     }
 
     static Situation of(long seed) {
@@ -41,7 +49,21 @@ final class RandomCases {
 
     /** With memory and scratch space, and with whole GPUs if so asked. Some sites lack one. */
     static Situation withResources(long seed, boolean gpus, double stretch) {
-        RandomCases cases = new RandomCases(seed, stretch);
+        return withResources(new RandomCases(seed, stretch), gpus);
+    }
+
+    /** On enough sites for a query to have a subgraph. Every fourth has named resources, and every fifth extreme sizes. */
+    static Situation wide(long seed) {
+        RandomCases cases = new RandomCases(seed, seed % 5 == 0 ? 1e4 : 1, 64, 64);
+        return seed % 4 == 0 ? withResources(cases, seed % 8 == 0) : cases.situation();
+    }
+
+    /** One that has nothing to do with any situation's. */
+    static EstateSnapshot otherRoom(long seed, Estate estate) {
+        return new RandomCases(~seed, 1).room(estate);
+    }
+
+    private static Situation withResources(RandomCases cases, boolean gpus) {
         Topology plain = cases.topology();
         Estate estate = Estate.of(plain.withSites(plain.sites().stream()
                         .map(site -> site.withResources(cases.stock(site.name().equals("s0"))))
@@ -93,7 +115,7 @@ final class RandomCases {
         List<Link> links = new ArrayList<>();
         for (String name : names) {
             for (Site earlier : sites) {
-                if (earlier.equals(sites.get(sites.size() - 1)) || chance(0.4)) {
+                if (earlier.equals(sites.get(sites.size() - 1)) || chance(linkChance)) {
                     links.add(new Link(earlier.name(), name, rarelyZero(2, 20), usdPerGb(), usdPerGb(), 10));
                 }
             }
@@ -122,7 +144,13 @@ final class RandomCases {
         return Query.builder("q", Math.max(0.001, between(20, 100)), inputs)
                 .resultSite(someSites(1).get(0))
                 .maxUsd(chance(0.2) ? rarelyZero(0.05, 5) : null)
-                .computeSites(chance(0.15) ? someSites(names.size() / 2 + 1) : null)
+                .computeSites(
+                        chance(0.15)
+                                ? someSites(
+                                        names.size() < 10
+                                                ? names.size() / 2 + 1
+                                                : 1 + random.nextInt(1 + random.nextInt(30)))
+                                : null)
                 .singleSite(chance(0.1))
                 .build();
     }

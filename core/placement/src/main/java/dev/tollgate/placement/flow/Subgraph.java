@@ -1,0 +1,117 @@
+package dev.tollgate.placement.flow;
+
+import java.util.BitSet;
+
+/**
+ * Chooses the sites among which a query is planned first: its copies and their neighbours, and the shared routes from those
+ * copies to the result's site, to cheap cores, and to the inputs that they are joined with.
+ */
+final class Subgraph {
+    private static final int NEIGHBOURS = 6;
+    /** Of the sites to which work is confined. */
+    private static final int NEAREST_ALLOWED = 4;
+
+    private final SharedRoutes routes;
+    private final FlowNetwork network;
+    private final Scope scope;
+    private final Frontier candidates;
+
+    Subgraph(SharedRoutes routes) {
+        this.routes = routes;
+        network = routes.network;
+        scope = new Scope(network.sites);
+        candidates = new Frontier(network.sites);
+    }
+
+    /** It lasts until the next call. */
+    Scope of(FlowDemand demand) {
+        PricedRoutes priced = routes.priced();
+        if (priced == null) {
+            return network.whole;
+        }
+        scope.clear();
+        for (FlowTask task : demand.tasks) {
+            addTask(task, demand.resultSite, priced);
+            if (2 * scope.size() > network.sites) {
+                return network.whole;
+            }
+        }
+        return scope;
+    }
+
+    private void addTask(FlowTask task, int resultSite, PricedRoutes priced) {
+        Commodity lead = task.members()[0];
+        double kbps = 0;
+        for (Commodity member : task.members()) {
+            kbps += member.kbps();
+        }
+        RouteTree towardCores = priced.towardCores(task.millicores() / kbps);
+        for (Commodity member : task.members()) {
+            for (int copy : member.copies()) {
+                towardCores.addRoute(copy, scope);
+                addNeighbours(copy, member, towardCores, priced);
+                if (task.outputKbps() > 0) {
+                    priced.towardSites.get(resultSite).addRoute(copy, scope);
+                }
+                if (member.input() != lead.input()) {
+                    addRoutesToLead(copy, lead, priced);
+                }
+            }
+        }
+        BitSet allowed = task.sites();
+        if (allowed != null && lead.copies().length > 0 && !mayRunAtACopy(task)) {
+            addNearest(allowed, task, resultSite, priced);
+        }
+    }
+
+    /** Those by way of which cores are cheapest. */
+    private void addNeighbours(int copy, Commodity input, RouteTree towardCores, PricedRoutes priced) {
+        BitSet allowed = input.allowed();
+        candidates.clear();
+        for (int link : network.linksFrom[copy]) {
+            int next = network.to[link];
+            if (allowed == null || allowed.get(next)) {
+                candidates.offer(next, priced.lengths[link] + towardCores.distances()[next], link);
+            }
+        }
+        for (int site; candidates.settledCount() < NEIGHBOURS && (site = candidates.settleNext()) != Frontier.END; ) {
+            scope.add(site);
+        }
+    }
+
+    /** The lowest bill is what the query would pay on an idle estate. */
+    private void addRoutesToLead(int copy, Commodity lead, PricedRoutes priced) {
+        for (int goal : lead.copies()) {
+            priced.towardSites.get(goal).addRoute(copy, scope);
+            routes.byBill.get(goal).addRoute(copy, scope);
+        }
+    }
+
+    private static boolean mayRunAtACopy(FlowTask task) {
+        for (int copy : task.members()[0].copies()) {
+            if (task.mayRunAt(copy)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** The way back from a site stands for the way there, so that one tree ranks them all. */
+    private void addNearest(BitSet allowed, FlowTask task, int resultSite, PricedRoutes priced) {
+        double[] distances =
+                priced.towardSites.get(task.members()[0].copies()[0]).distances();
+        candidates.clear();
+        allowed.stream().forEach(site -> candidates.offer(site, distances[site], Frontier.END));
+        for (int site;
+                candidates.settledCount() < NEAREST_ALLOWED && (site = candidates.settleNext()) != Frontier.END; ) {
+            for (Commodity member : task.members()) {
+                for (int copy : member.copies()) {
+                    priced.towardSites.get(site).addRoute(copy, scope);
+                }
+            }
+            if (task.outputKbps() > 0) {
+                priced.towardSites.get(resultSite).addRoute(site, scope);
+            }
+        }
+    }
+}
