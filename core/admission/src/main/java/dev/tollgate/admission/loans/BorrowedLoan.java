@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +30,11 @@ public final class BorrowedLoan extends Loan {
     private static final int LACKING = 2;
     private static final int WARM = 3;
 
+    /** The need that is told may be too low by this part of what is free, and by no more than half a float. */
+    private static final int BAND_PARTS = 200;
+
     private final LoanTerm term;
+    private final DeadBand needs;
     private final Runnable onCoverChange;
 
     // Sets of lines, so that nothing routine walks all the owner's resources.
@@ -45,6 +50,7 @@ public final class BorrowedLoan extends Loan {
         super(context, owner, owner.cell, context.states().cell());
         this.onCoverChange = onCoverChange;
         sweptAt = context.time().now();
+        needs = new DeadBand(context.time(), told::mayHaveChanged);
         term = new LoanTerm(
                 context,
                 owner,
@@ -115,6 +121,7 @@ public final class BorrowedLoan extends Loan {
                 isAllUsable(resource, offer) ? Long.MAX_VALUE : openShare(resource),
                 offer == null ? 0 : offer.usedByOthers()[resource.line],
                 !state().followsNeed());
+        told.mayHaveChanged(resource.line);
         heldOrNeeded.set(resource.line, resource.onLoan() > 0 || resource.need() > 0);
         if (resource.hasLostWorkers()) {
             hearAgain(resource.line);
@@ -124,6 +131,7 @@ public final class BorrowedLoan extends Loan {
     @Override
     void takeUpEstate() {
         super.takeUpEstate();
+        needs.resize(resources().length);
         reviewShares();
     }
 
@@ -154,6 +162,10 @@ public final class BorrowedLoan extends Loan {
             if (resource.onLoan() > resource.need() && surplus(resource, offer) > 0) {
                 resource.touch();
             }
+            // A recall of what the owner only takes to be idle must be answered too.
+            if (offer.allowance()[resource.line] == 0 && needs.isLoose(resource.line)) {
+                peer.hurry();
+            }
         });
         if (renewed && grant != null && grant.request().version() == states.version()) {
             openShares();
@@ -163,6 +175,7 @@ public final class BorrowedLoan extends Loan {
     void sweep() {
         sweptAt = context.time().now();
         term.sweep();
+        needs.sweep();
         review();
         for (int line = toldWarm.nextSetBit(0); line >= 0; line = toldWarm.nextSetBit(line + 1)) {
             if (!isWarm(resources()[line])) {
@@ -185,7 +198,10 @@ public final class BorrowedLoan extends Loan {
     }
 
     Message.Demand demand(Receipts.Span span) {
-        Message.Demand demand = demand(told, span, term.request(this::needsTerm, this::standingPins));
+        Message.Demand demand = demand(told, span, term.request(this::needsTerm, this::standingPins), resource -> {
+            needs.follow(resource.line, resource.need(), bandOf(resource));
+            return needs.told(resource.line);
+        });
         int[] lines = demand.lines();
         for (int place = 0; place < demand.warm().length; place++) {
             toldWarm.set(lines == null ? place : lines[place], demand.warm()[place]);
@@ -193,11 +209,35 @@ public final class BorrowedLoan extends Loan {
         return demand;
     }
 
-    Message.Demand demand(ToldLines table, Receipts.Span span, @Nullable TermRequest request) {
+    /**
+     * With nothing taken from earlier demands, and no effect on later ones.
+     *
+     * @param exact with no dead band
+     */
+    Message.Demand afresh(Receipts.Span span, boolean exact) {
+        return demand(untold(), span, null, resource -> exact ? resource.need() : needs.told(resource.line));
+    }
+
+    void tellExactly(ResourceState resource) {
+        needs.narrow(resource.line);
+    }
+
+    /** There is none while the owner has anything to decide by the figure: a loan, a recall or a top-up. */
+    private long bandOf(ResourceState resource) {
+        Message.Offer offer = offerFor(resource);
+        long allowance = offer == null ? 0 : offer.allowance()[resource.line];
+        long idle = resource.onLoan() - resource.need();
+        return resource.lacking() > 0 || idle < allowance / 4 || !DeadBand.suits(resource, states)
+                ? 0
+                : Math.min(allowance / 2, resource.free() / BAND_PARTS);
+    }
+
+    private Message.Demand demand(
+            ToldLines table, Receipts.Span span, @Nullable TermRequest request, ToLongFunction<ResourceState> need) {
         ToldLines.Selection changed = table.select(span, line -> {
             ResourceState resource = resources()[line];
             table.set(line, RETURNED, states.ledger().loans().returned(resource.index, states.cell()));
-            table.set(line, NEED, resource.need());
+            table.set(line, NEED, need.applyAsLong(resource));
             table.set(line, LACKING, resource.lacking());
             table.set(line, WARM, isWarm(resource) ? 1 : 0);
         });

@@ -3,6 +3,7 @@ package dev.tollgate.admission.loans;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Message;
+import dev.tollgate.admission.WholeGossip;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Parts;
 import dev.tollgate.admission.state.Peer;
@@ -107,10 +108,10 @@ public final class CellLoans {
                         .toList();
     }
 
-    /** The gossip, as it came, has just replaced {@code earlier} as the peer's latest. */
-    public void hear(Message.Gossip gossip, Message.@Nullable Gossip earlier) {
+    /** The gossip has just replaced {@code earlier} as the peer's latest. */
+    public void hear(Message.Gossip gossip, Message.@Nullable Gossip earlier, WholeGossip.Changes changes) {
         Message.Gossip whole = requireNonNull(context.peers().get(gossip.cell()).latest());
-        to(gossip.cell()).hear(whole.asBorrower(), gossip.asBorrower().lines());
+        to(gossip.cell()).hear(whole.asBorrower(), changes.asBorrower());
         BorrowedLoan loan = from(gossip.cell());
         int[] drained = earlier == null ? null : earlier.asOwner().draining();
         if (!Arrays.equals(drained, gossip.asOwner().draining())) {
@@ -118,22 +119,34 @@ public final class CellLoans {
                     .filter(Objects::nonNull)
                     .forEach(loan::hearAgain);
         }
-        loan.hear(whole.asOwner(), gossip.asOwner().lines());
+        loan.hear(whole.asOwner(), changes.asOwner());
     }
 
     public Message.Offer offerTo(int borrower, Receipts.Span span) {
-        return lender.offerTo(to(borrower), span);
+        return lender.offers().to(to(borrower), span);
     }
 
     public Message.Demand demandOn(int owner, Receipts.Span span) {
         return from(owner).demand(span);
     }
 
-    /** The gossip with every line of its loans worked out afresh. It has no effect. */
-    public Message.Gossip afresh(Message.Gossip gossip, int cell) {
+    /** A waiting query has asked about the resource, so its figures must match the ends that are stated. */
+    public void tellExactly(ResourceState resource) {
+        if (resource.owned) {
+            lender.offers().tellExactly(resource);
+        } else {
+            from(resource.resource().owner()).tellExactly(resource);
+        }
+    }
+
+    /**
+     * The gossip with every line of its loans worked out afresh. It has no effect.
+     *
+     * @param exact with no {@link DeadBand}
+     */
+    public Message.Gossip afresh(Message.Gossip gossip, int cell, boolean exact) {
         Receipts.Span all = new Receipts.Span(gossip.stamp(), null, gossip.stamp());
-        return gossip.withWholeLoans(
-                lender.offerAfresh(to(cell), all), from(cell).demand(from(cell).untold(), all, null));
+        return gossip.withWholeLoans(lender.offers().afresh(to(cell), all, exact), from(cell).afresh(all, exact));
     }
 
     /** Returns whether lease time must run, for something that is out to come back. */
@@ -157,7 +170,6 @@ public final class CellLoans {
             lender.withholdOverdraft(resource);
         } else {
             from(resource.resource().owner()).recount(resource);
-            from(resource.resource().owner()).told.mayHaveChanged(resource.line);
         }
         ResourceState site = resource.rule.isPool() ? states.siteOf(resource) : resource;
         if (!states.poolsOf(site).isEmpty()) {

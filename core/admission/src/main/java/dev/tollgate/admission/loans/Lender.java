@@ -33,14 +33,7 @@ final class Lender {
     private static final double LEAST_FLOAT = 0.0005;
 
     private static final double LEAST_TOP_UP = 0.03;
-
-    // The columns of the offer.
-    private static final int LENT = 0;
-    private static final int USED_BY_OTHERS = 1;
-    private static final int ALLOWANCE = 2;
-    private static final int STANDING = 3;
-    private static final int PROMISED = 4;
-    private static final int STRANDED = 5;
+    private static final int ALLOWANCE_STEPS = 8;
 
     private final ResourceStates states;
     private final Peers peers;
@@ -48,14 +41,10 @@ final class Lender {
     private final List<LentLoan> loans;
     private final StandingLoans standing;
 
-    /** By resource, the loans whose need is not met, longest waiting first. */
-    private final Map<Integer, List<LentLoan>> queues = new HashMap<>();
+    private final Offers offers;
 
-    /** By line, as each resource was last settled: what a borrower may keep idle. */
-    private long[] allowances = {};
-
-    /** Holds every line that is over its capacity. */
-    private final BitSet mayBeDraining = new BitSet();
+    /** By line. */
+    private final List<Lending> lendings = new ArrayList<>();
 
     Lender(LeaderContext context, List<LentLoan> loans) {
         states = context.states();
@@ -63,35 +52,54 @@ final class Lender {
         time = context.time();
         this.loans = loans;
         standing = new StandingLoans(context, loans);
+        offers = new Offers(context, loans, lendings);
+    }
+
+    Offers offers() {
+        return offers;
     }
 
     void takeUpEstate() {
-        allowances = Arrays.copyOf(allowances, states.ownedBy(states.cell()).length);
+        while (lendings.size() < states.ownedBy(states.cell()).length) {
+            lendings.add(new Lending());
+        }
+        lendings.forEach(lending -> lending.recountsAll = true);
+        offers.takeUpEstate();
     }
 
     void sweep() {
-        standing.sweep();
+        standing.sweep(quota -> {
+            lendings.get(quota.line).settlesAll = true;
+            quota.touch();
+        });
+        offers.sweep();
+    }
+
+    /** One loan's counters or state, or what its borrower says, may have changed. */
+    void recount(LentLoan loan, ResourceState resource) {
+        Lending lending = lendings.get(resource.line);
+        if (loan.countIn(lending, resource)) {
+            lending.settlesAll |= !loan.follows(resource);
+            if (!lending.settlesAll && !lending.changed.contains(loan)) {
+                lending.changed.add(loan);
+            }
+            resource.touch();
+            recount(resource);
+        }
     }
 
     void recount(ResourceState resource) {
-        long lent = 0;
-        long used = resource.withheld();
-        long stranded = withholdsBlindly(resource) ? used : 0;
-        long tentative = 0;
-        for (LentLoan loan : loans) {
-            lent += loan.outstanding(resource);
-            used += loan.use(resource);
-            stranded += loan.stranded(resource);
-            tentative += loan.tentativeUse(resource);
+        Lending lending = lendings.get(resource.line);
+        // A loan's use of a site depends on its use of the pools.
+        if (lending.recountsAll || !states.poolsOf(resource).isEmpty()) {
+            lending.recountsAll = false;
+            lending.settlesAll = true;
+            loans.forEach(loan -> loan.countIn(lending, resource));
+            offers.changedForAll(resource);
         }
-        resource.setLent(lent, used, tentative);
-        resource.setStranded(stranded, time.now());
-        if (tentative > 0) {
-            // A booking here may be waiting for a borrower to give way, so all gossip has it reviewed.
-            loans.forEach(loan -> loan.hearAgain(resource.line));
-        }
-        mayBeDraining.set(resource.line);
-        offersMayHaveChanged(resource);
+        resource.setLent(lending.lent, resource.withheld() + lending.used, lending.tentative);
+        resource.setStranded((withholdsBlindly(resource) ? resource.withheld() : 0) + lending.stranded, time.now());
+        offers.mayHaveChanged(resource);
     }
 
     /** Whether a cell that may still use it under a former owner has not said how much. */
@@ -99,15 +107,6 @@ final class Lender {
         return resource.withheld() > 0
                 && (states.ledger().custody().withheld(resource.index) == Custody.EVERYTHING
                         || peers.all().stream().anyMatch(peer -> peer.silent() && !peers.isFenced(peer.cell)));
-    }
-
-    private void offersMayHaveChanged(ResourceState resource) {
-        int siteLine =
-                resource.rule.isPool() && states.siteOf(resource).owned ? states.siteOf(resource).line : resource.line;
-        for (LentLoan loan : loans) {
-            loan.told.mayHaveChanged(resource.line);
-            loan.told.mayHaveChanged(siteLine);
-        }
     }
 
     /**
@@ -130,11 +129,19 @@ final class Lender {
 
     /** Meets needs, then recalls idle loans if some are left, or else lends ahead of need. */
     void lend(ResourceState resource) {
-        List<LentLoan> queue = meetNeeds(resource);
-        long keptBack = setStandingLevels(resource);
-        if (inShortage(resource)) {
+        Lending lending = lendings.get(resource.line);
+        long lendable = resource.holding() + resource.onLoan();
+        boolean all = lending.settlesAll || lendable != lending.lendable || !isPlain(resource);
+        lending.settlesAll = false;
+        lending.lendable = lendable;
+        List<LentLoan> changed = all ? loans : List.copyOf(lending.changed);
+        meetNeeds(resource, lending, changed);
+        boolean isShort = inShortage(resource);
+        boolean allowsMore = setAllowance(resource, lending);
+        boolean divided = setStandingLevels(resource, lending, changed, all || isShort || lending.wasShort);
+        if (isShort) {
             for (LentLoan loan : loans) {
-                if (loan.outstanding(resource) > loan.use(resource) || queue.contains(loan)) {
+                if (loan.outstanding(resource) > loan.use(resource) || lending.queue.contains(loan)) {
                     loan.peer.hurry();
                 }
             }
@@ -143,133 +150,55 @@ final class Lender {
                 grant(resource, loan, backedByPools(resource, loan) - loan.outstanding(resource));
             }
         } else {
-            topUpFloats(resource);
-            topUpStandingLoans(resource, keptBack);
+            topUpFloats(resource, lending.allowance, allowsMore ? loans : changed);
+            if (resource.rule == LoanRule.QUOTA) {
+                boolean anyMayBeLow = divided || lending.owesStanding || resource.used() == 0;
+                topUpStandingLoans(resource, lending, anyMayBeLow ? loans : changed);
+            }
         }
-        allowances[resource.line] = allowance(resource);
-        offersMayHaveChanged(resource);
+        lending.changed.clear();
+        if (isShort || lending.wasShort) {
+            offers.changedForAll(resource);
+        }
+        lending.wasShort = isShort;
+    }
+
+    /** A pool and its site are settled by each other's figures, and a budget by the date. */
+    private boolean isPlain(ResourceState resource) {
+        return resource.rule == LoanRule.QUOTA
+                || (resource.rule == LoanRule.SITE_OR_LINK
+                        && states.poolsOf(resource).isEmpty());
+    }
+
+    /** Returns whether it has risen. It follows what is free only in steps, since every borrower must be told of each. */
+    private boolean setAllowance(ResourceState resource, Lending lending) {
+        long before = lending.allowance;
+        long allowance = allowance(resource);
+        if (isPlain(resource) && Math.abs(allowance - before) <= before / ALLOWANCE_STEPS) {
+            return false;
+        }
+        lending.allowance = allowance;
+        offers.allowanceChanged(resource);
         List<ResourceState> pools = states.poolsOf(resource);
         if (!pools.isEmpty()) {
-            allowances[pools.get(0).line] = allowances[resource.line];
-            offersMayHaveChanged(pools.get(0));
+            lendings.get(pools.get(0).line).allowance = allowance;
+            offers.allowanceChanged(pools.get(0));
         }
+        return allowance > before;
     }
 
-    Message.Offer offerTo(LentLoan loan, Receipts.Span span) {
-        return offerTo(loan, span, loan.told, mayBeDraining);
-    }
-
-    /** With nothing taken from earlier offers, and no effect on later ones. */
-    Message.Offer offerAfresh(LentLoan loan, Receipts.Span span) {
-        BitSet all = new BitSet();
-        all.set(0, allowances.length);
-        return offerTo(loan, span, loan.untold(), all);
-    }
-
-    private Message.Offer offerTo(LentLoan loan, Receipts.Span span, ToldLines table, BitSet draining) {
-        ToldLines.Selection changed = table.select(span, line -> offer(loan, loan.resources()[line], table));
-        return new Message.Offer(
-                changed.column(LENT),
-                changed.column(USED_BY_OTHERS),
-                changed.column(ALLOWANCE),
-                drainingLines(draining),
-                changed.column(STANDING),
-                loan.grant(),
-                changed.column(PROMISED),
-                changed.column(STRANDED),
-                peers.useToldAfter(loan.peer.cell),
-                changed.lines);
-    }
-
-    private void offer(LentLoan loan, ResourceState resource, ToldLines table) {
-        long ownUse = resource.reserved() + resource.earmarked() + wanted(resource);
-        long usedByOthers =
-                Math.max(0, ownUse + resource.usedByOthers() - loan.use(resource) - yieldedTo(loan, resource));
-        boolean concerned = isConcerned(loan, resource);
-        boolean isSite = resource.resource().kind() == Resource.Kind.COMPUTE;
-        int line = resource.line;
-        table.set(line, LENT, states.ledger().loans().lent(resource.index, loan.peer.cell));
-        // Past half, even a quote or a first query should know. Below it, a query that does not fit finds out by
-        // asking.
-        boolean isTold = concerned || usedByOthers > resource.capacity() / 2;
-        table.set(line, USED_BY_OTHERS, isTold ? usedByOthers : 0);
-        table.set(line, STRANDED, isTold ? resource.stranded() : 0);
-        // It may keep nothing idle until its own counter has caught up.
-        boolean mayKeepIdle = !loan.overcountsReturns(resource);
-        table.set(line, ALLOWANCE, concerned && mayKeepIdle ? allowances[line] : 0);
-        table.set(line, STANDING, mayKeepIdle ? loan.standing(resource) : 0);
-        table.set(line, PROMISED, isSite ? resource.capacity() - resource.spare() : 0);
-    }
-
-    /** Most tenants use one cell, and the others need not hear of each of their queries. */
-    private static boolean isConcerned(LentLoan loan, ResourceState resource) {
-        return (resource.rule != LoanRule.QUOTA && resource.rule != LoanRule.BUDGET)
-                || loan.isWarm(resource)
-                || loan.outstanding(resource) > loan.standing(resource)
-                || (loan.follows(resource) && loan.need(resource) > 0);
-    }
-
-    /** What this cell lacks and could have. Of a site that is no more than it could have of the pools, or it would hide guaranteed cores. */
-    private long wanted(ResourceState resource) {
-        long wanted = resource.lacking();
-        for (ResourceState pool : states.poolsOf(resource)) {
-            wanted -= Math.max(0, pool.lacking() - Math.max(0, pool.spare()));
-        }
-        return Math.max(0, Math.min(wanted, resource.spare()));
-    }
-
-    /** Borrowers that each hold a part of what they need would all give up. So the first in line is not told of the others' parts. */
-    private long yieldedTo(LentLoan first, ResourceState resource) {
-        if (queues.isEmpty()) {
-            return 0;
-        }
-        List<ResourceState> pools = states.poolsOf(resource);
-        if (!pools.isEmpty()) {
-            return pools.stream().mapToLong(pool -> yieldedTo(first, pool)).sum();
-        }
-        List<LentLoan> queue = queues.getOrDefault(resource.index, List.of());
-        return queue.indexOf(first) != 0
-                ? 0
-                : queue.stream()
-                        .skip(1)
-                        .mapToLong(loan -> loan.tentativeUse(resource))
-                        .sum();
-    }
-
-    /** Drops from the set those that are within their capacity. Null if none is left. */
-    private int @Nullable [] drainingLines(BitSet lines) {
-        for (int line = lines.nextSetBit(0); line >= 0; line = lines.nextSetBit(line + 1)) {
-            lines.set(line, states.ledger().draining(states.ownedBy(states.cell())[line].index));
-        }
-        return lines.isEmpty() ? null : lines.stream().toArray();
-    }
-
-    /** Returns those that are still short. */
-    private List<LentLoan> meetNeeds(ResourceState resource) {
-        if (queues.isEmpty() && needsAreMet(resource)) {
-            return List.of();
-        }
-        List<LentLoan> queue = requireNonNullElse(queues.remove(resource.index), new ArrayList<>(0));
-        for (LentLoan loan : loans) {
+    /** Leaves those that are still short in the queue. */
+    private void meetNeeds(ResourceState resource, Lending lending, List<LentLoan> changed) {
+        List<LentLoan> queue = lending.queue;
+        for (LentLoan loan : changed) {
             if (unmet(resource, loan) > 0 && !queue.contains(loan)) {
                 queue.add(loan);
             }
         }
-        queue.forEach(loan -> grant(resource, loan, unmet(resource, loan)));
-        queue.removeIf(loan -> unmet(resource, loan) <= 0);
         if (!queue.isEmpty()) {
-            queues.put(resource.index, queue);
+            queue.forEach(loan -> grant(resource, loan, unmet(resource, loan)));
+            queue.removeIf(loan -> unmet(resource, loan) <= 0);
         }
-        return queue;
-    }
-
-    private boolean needsAreMet(ResourceState resource) {
-        for (LentLoan loan : loans) {
-            if (unmet(resource, loan) > 0) {
-                return false;
-            }
-        }
-        return true;
     }
 
     private long unmet(ResourceState resource, LentLoan loan) {
@@ -290,9 +219,8 @@ final class Lender {
         return backed;
     }
 
-    private void topUpFloats(ResourceState resource) {
-        long allowance = allowance(resource);
-        for (LentLoan loan : loans) {
+    private void topUpFloats(ResourceState resource, long allowance, List<LentLoan> mayBeLow) {
+        for (LentLoan loan : mayBeLow) {
             long idle = loan.outstanding(resource) - loan.use(resource);
             if (idle < allowance / 2 && loan.isWarm(resource)) {
                 grant(resource, loan, allowance - idle);
@@ -301,25 +229,30 @@ final class Lender {
     }
 
     /** A small gap is not worth its records while the level moves with other cells' use. */
-    private void topUpStandingLoans(ResourceState quota, long keptBack) {
-        for (LentLoan loan : loans) {
+    private void topUpStandingLoans(ResourceState quota, Lending lending, List<LentLoan> mayBeLow) {
+        lending.owesStanding = false;
+        for (LentLoan loan : mayBeLow) {
             long level = loan.standing(quota);
             long gap = level - loan.outstanding(quota);
             if (level > 0 && loan.follows(quota) && (gap > level * LEAST_TOP_UP || quota.used() == 0)) {
-                grant(quota, loan, Math.min(gap, quota.holding() - keptBack));
+                grant(quota, loan, Math.min(gap, quota.holding() - lending.keptBack));
+                lending.owesStanding |= level - loan.outstanding(quota) > level * LEAST_TOP_UP;
             }
         }
     }
 
-    /** Returns what the owner keeps of a quota. */
-    private long setStandingLevels(ResourceState resource) {
-        if (resource.rule != LoanRule.QUOTA) {
-            return 0;
+    /** Returns whether a quota was divided anew. */
+    private boolean setStandingLevels(ResourceState resource, Lending lending, List<LentLoan> changed, boolean anyway) {
+        if (resource.rule != LoanRule.QUOTA
+                || (!anyway && standing.stillFits(resource, lending.keptBack, changed, lending.allowance))) {
+            return false;
         } else if (states.estate().isLifted(resource.index)) {
             loans.forEach(loan -> loan.setStanding(resource, 0));
-            return 0;
+            lending.keptBack = 0;
+        } else {
+            lending.keptBack = standing.divide(resource, lending.allowance);
         }
-        return standing.divide(resource, allowance(resource));
+        return true;
     }
 
     private void grant(ResourceState resource, LentLoan loan, long wanted) {
@@ -334,7 +267,7 @@ final class Lender {
     }
 
     private boolean inShortage(ResourceState resource) {
-        return resource.lacking() > 0 || (!queues.isEmpty() && queues.containsKey(resource.index));
+        return lendings.get(resource.line).isShort(resource.lacking());
     }
 
     /** The most that each borrower may keep idle. A site and its shared pool have the same. */

@@ -14,7 +14,7 @@ import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,13 +24,25 @@ final class LentLoan extends Loan {
     /** A borrower must log every write-off before it gets a new term, so ending pins must leave it the time to. */
     private static final long WRITE_OFF_GAP = 5 * Timeline.SECOND;
 
-    private final Consumer<ResourceState> recount;
+    // The columns of what is counted.
+    private static final int OUT = 0;
+    private static final int USE = 1;
+    private static final int STRANDED = 2;
+    private static final int TENTATIVE = 3;
+    private static final int NEED = 4;
+    private static final int MANNER = 5;
+    private static final int COLUMNS = 6;
+
+    private final BiConsumer<LentLoan, ResourceState> recount;
 
     private @Nullable TermRequest lastProposed;
     private long writtenOffAt = Timeline.LONG_AGO;
 
-    /** By line, the borrower's figures as they were last acted on. */
-    private @Nullable Stated[] stated = {};
+    /** The lines of whose use the borrower was last told, whatever it was. */
+    final BitSet concerned = new BitSet();
+
+    /** A row for each line: what the loan last counted for in its {@link Lending}. */
+    private long[] counted = {};
 
     /** By line, how much of a quota the borrower should hold, used or not. */
     private long[] standing = {};
@@ -40,11 +52,7 @@ final class LentLoan extends Loan {
 
     private boolean allReclaimed;
 
-    private record Stated(long need, long lacking, boolean warm) {
-        static final Stated IDLE = new Stated(0, 0, false);
-    }
-
-    LentLoan(LeaderContext context, Peer borrower, Consumer<ResourceState> recount) {
+    LentLoan(LeaderContext context, Peer borrower, BiConsumer<LentLoan, ResourceState> recount) {
         super(context, borrower, context.states().cell(), borrower.cell);
         this.recount = recount;
     }
@@ -57,15 +65,15 @@ final class LentLoan extends Loan {
 
     @Override
     void recount(ResourceState resource) {
-        recount.accept(resource);
+        recount.accept(this, resource);
     }
 
     @Override
     void takeUpEstate() {
         super.takeUpEstate();
-        stated = Arrays.copyOf(stated, resources().length);
-        standing = Arrays.copyOf(standing, stated.length);
-        beyondShare.set(0, stated.length);
+        counted = Arrays.copyOf(counted, resources().length * COLUMNS);
+        standing = Arrays.copyOf(standing, resources().length);
+        beyondShare.set(0, standing.length);
         // A request may have been refused only since it was of this version.
         lastProposed = null;
     }
@@ -82,7 +90,36 @@ final class LentLoan extends Loan {
     }
 
     void setStanding(ResourceState quota, long amount) {
-        standing[quota.line] = amount;
+        if (standing[quota.line] != amount) {
+            standing[quota.line] = amount;
+            told.mayHaveChanged(quota.line);
+        }
+    }
+
+    /** Brings its part of the sums up to date. Returns whether anything that the owner acts on has changed. */
+    boolean countIn(Lending sums, ResourceState resource) {
+        int row = resource.line * COLUMNS;
+        long out = count(row + OUT, outstanding(resource));
+        long use = count(row + USE, use(resource));
+        long stranded = count(row + STRANDED, stranded(resource));
+        long tentative = count(row + TENTATIVE, tentativeUse(resource));
+        long need = count(row + NEED, need(resource));
+        long manner = count(row + MANNER, follows(resource) ? (isWarm(resource) ? 2 : 1) : 0);
+        sums.lent += out;
+        sums.used += use;
+        sums.stranded += stranded;
+        sums.tentative += tentative;
+        // The first word of a borrower's brings it back into the division of a quota.
+        sums.settlesAll |= manner != 0 && manner == counted[row + MANNER];
+        told.mayHaveChanged(resource.line);
+        return (out | use | stranded | tentative | need | manner) != 0;
+    }
+
+    /** Returns by how much it has risen. */
+    private long count(int place, long figure) {
+        long rise = figure - counted[place];
+        counted[place] = figure;
+        return rise;
     }
 
     /** Takes the borrower's whole demand, in which those lines may have changed, or any if they are null. */
@@ -103,15 +140,12 @@ final class LentLoan extends Loan {
                 // A deposed leader can hear of the return of what only its successor has lent.
                 raiseReturned(resource, Math.min(demand.returned()[line], committed.lent(resource.index, peer.cell)));
             }
-            Stated now = new Stated(
-                    demand.need()[line], demand.lacking() == null ? 0 : demand.lacking()[line], demand.warm()[line]);
-            // The borrower's count of its returns decides whether it may keep any idle.
-            told.mayHaveChanged(line);
-            if (!now.equals(stated[line]) || resource.tentative() > 0) {
-                stated[line] = now.equals(Stated.IDLE) ? Stated.IDLE : now;
-                resource.touch();
-            }
+            recount(resource);
         });
+        ResourceState[] resources = resources();
+        for (int line = demand.need().length; changed == null && line < resources.length; line++) {
+            recount(resources[line]);
+        }
     }
 
     /** Returns whether something is out that time alone may bring back. */

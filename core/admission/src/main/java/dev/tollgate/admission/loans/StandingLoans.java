@@ -6,9 +6,11 @@ import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * How much of a quota the owner keeps out with each other cell, used or not. What lies idle at the owner is lost with
@@ -19,11 +21,15 @@ final class StandingLoans {
     /** Two cores, or 2 Mbit/s. */
     private static final long LEAST_KEPT = 2000;
 
+    private static final long[] NONE = {};
+
     /** Each cell's highest need of each quota, which is remembered for between one and two windows. */
     private final class Peaks {
         private final long window;
-        private Map<Long, Long> latest = new HashMap<>();
-        private Map<Long, Long> earlier = new HashMap<>();
+
+        /** By line, and then by cell: the peak of this window, and that of the last. Only quotas in use have any. */
+        private long[][] peaks = {};
+
         private long windowEndsAt;
 
         Peaks(long window) {
@@ -33,18 +39,43 @@ final class StandingLoans {
 
         /** Returns the peak, counting that need. */
         long note(ResourceState quota, int cell, long need) {
-            Long key = (long) quota.index << Short.SIZE | cell;
-            long peak = need > 0 ? latest.merge(key, need, Math::max) : latest.getOrDefault(key, 0L);
-            return Math.max(peak, earlier.getOrDefault(key, 0L));
+            long[] row = quota.line < peaks.length ? peaks[quota.line] : NONE;
+            if (2 * cell >= row.length) {
+                if (need == 0) {
+                    return 0;
+                }
+                row = makeRow(quota.line);
+            }
+            row[2 * cell] = Math.max(row[2 * cell], need);
+            return Math.max(row[2 * cell], row[2 * cell + 1]);
         }
 
-        void sweep() {
-            if (time.now() >= windowEndsAt) {
-                windowEndsAt = time.now() + window;
-                earlier.keySet()
-                        .forEach(key -> states.get((int) (key >> Short.SIZE)).touch());
-                earlier = latest;
-                latest = new HashMap<>();
+        private long[] makeRow(int line) {
+            int known = peaks.length;
+            if (line >= known) {
+                peaks = Arrays.copyOf(peaks, states.ownedBy(states.cell()).length);
+                Arrays.fill(peaks, known, peaks.length, NONE);
+            }
+            peaks[line] = Arrays.copyOf(peaks[line], 2 * states.estate().cellCount());
+            return peaks[line];
+        }
+
+        void sweep(Consumer<ResourceState> divideAgain) {
+            if (time.now() < windowEndsAt) {
+                return;
+            }
+            windowEndsAt = time.now() + window;
+            for (int line = 0; line < peaks.length; line++) {
+                long[] row = peaks[line];
+                boolean falls = false;
+                for (int place = 0; place < row.length; place += 2) {
+                    falls |= row[place + 1] > row[place];
+                    row[place + 1] = row[place];
+                    row[place] = 0;
+                }
+                if (falls) {
+                    divideAgain.accept(states.ownedBy(states.cell())[line]);
+                }
             }
         }
     }
@@ -55,6 +86,9 @@ final class StandingLoans {
     private final Peaks recent;
     private final Peaks usual;
 
+    /** The lines of which some cell was given less than its recent peak, so that the parts follow the present needs. */
+    private final BitSet tight = new BitSet();
+
     StandingLoans(LeaderContext context, List<LentLoan> loans) {
         states = context.states();
         time = context.time();
@@ -64,9 +98,35 @@ final class StandingLoans {
         inherit();
     }
 
-    void sweep() {
-        recent.sweep();
-        usual.sweep();
+    void sweep(Consumer<ResourceState> divideAgain) {
+        recent.sweep(divideAgain);
+        usual.sweep(divideAgain);
+    }
+
+    /** Notes the needs of the owner and of those borrowers. Returns whether the last division still gives each enough. */
+    boolean stillFits(ResourceState quota, long keptBack, List<LentLoan> changed, long aFloat) {
+        boolean fits = !tight.get(quota.line) && fits(quota, states.cell(), quota.need(), keptBack);
+        for (LentLoan loan : changed) {
+            long need = loan.need(quota);
+            fits = fits && fits(quota, loan.peer.cell, withFloat(need, floatOf(loan, quota, aFloat)), loan.standing(quota));
+        }
+        return fits;
+    }
+
+    /** A cell's first use may change its part, however small it is. */
+    private boolean fits(ResourceState quota, int cell, long need, long part) {
+        boolean isFirstUse = need > 0 && usual.note(quota, cell, 0) == 0;
+        usual.note(quota, cell, need);
+        recent.note(quota, cell, need);
+        return need <= part && !isFirstUse;
+    }
+
+    private static long floatOf(LentLoan loan, ResourceState quota, long aFloat) {
+        return loan.isWarm(quota) ? aFloat : 0;
+    }
+
+    private static long withFloat(long need, long aFloat) {
+        return need == 0 ? 0 : need + aFloat;
     }
 
     /** What the owner keeps of an idle quota: an equal part, unless that would cost each of two other cells its half. */
@@ -89,7 +149,7 @@ final class StandingLoans {
             LentLoan loan = loans.get((quota.line + turn) % loans.size());
             if (loan.follows(quota)) {
                 following.add(loan);
-                claims.add(claim(quota, loan.peer.cell, evenPart, loan.need(quota), loan.isWarm(quota) ? aFloat : 0));
+                claims.add(claim(quota, loan.peer.cell, evenPart, loan.need(quota), floatOf(loan, quota, aFloat)));
             } else {
                 loan.setStanding(quota, loan.outstanding(quota));
                 total -= loan.outstanding(quota);
@@ -97,6 +157,7 @@ final class StandingLoans {
         }
         claims.add(claim(quota, states.cell(), ownPart, quota.need(), 0));
         long[] parts = QuotaDivision.divide(total, claims);
+        tight.set(quota.line, IntStream.range(0, parts.length).anyMatch(place -> parts[place] < claims.get(place).recent()));
         for (int place = 0; place < following.size(); place++) {
             following.get(place).setStanding(quota, parts[place]);
         }
@@ -104,7 +165,7 @@ final class StandingLoans {
     }
 
     private Claim claim(ResourceState quota, int cell, long evenPart, long need, long aFloat) {
-        long noted = need == 0 ? 0 : need + aFloat;
+        long noted = withFloat(need, aFloat);
         // In steps of what one other cell gives up, so that a slowly rising peak moves the quota seldom.
         long step = Math.max(1, evenPart - evenPart / 2);
         long peak = usual.note(quota, cell, noted);

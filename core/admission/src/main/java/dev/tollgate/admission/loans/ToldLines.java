@@ -52,6 +52,10 @@ final class ToldLines {
         stale.set(line);
     }
 
+    void mayHaveChanged(BitSet lines) {
+        stale.or(lines);
+    }
+
     long get(int line, int column) {
         return columns[column][line];
     }
