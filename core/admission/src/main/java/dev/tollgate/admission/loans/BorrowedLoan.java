@@ -129,6 +129,12 @@ public final class BorrowedLoan extends Loan {
     }
 
     @Override
+    boolean isAwaited(ResourceState resource) {
+        Message.Offer offer = offerFor(resource);
+        return offer == null || offer.allowance()[resource.line] == 0;
+    }
+
+    @Override
     void takeUpEstate() {
         super.takeUpEstate();
         needs.resize(resources().length);
@@ -163,7 +169,7 @@ public final class BorrowedLoan extends Loan {
                 resource.touch();
             }
             // A recall of what the owner only takes to be idle must be answered too.
-            if (offer.allowance()[resource.line] == 0 && needs.isLoose(resource.line)) {
+            if (isAwaited(resource) && (needs.isLoose(resource.line) || hasUntoldReturn(resource))) {
                 peer.hurry();
             }
         });
@@ -193,6 +199,10 @@ public final class BorrowedLoan extends Loan {
         }
         Message.Offer offer = offerFor(resource);
         if (offer != null && !peer.silent()) {
+            long low = offer.allowance()[resource.line] / 4;
+            if (resource.onLoan() - resource.need() < low && resource.onLoan() - told.get(resource.line, NEED) >= 2 * low) {
+                peer.tellSoon();
+            }
             raiseReturned(resource, returned(resource) + surplus(resource, offer));
         }
     }
@@ -255,6 +265,10 @@ public final class BorrowedLoan extends Loan {
                 null,
                 context.peers().known(),
                 changed.lines);
+    }
+
+    private boolean hasUntoldReturn(ResourceState resource) {
+        return told.get(resource.line, RETURNED) < states.ledger().loans().returned(resource.index, states.cell());
     }
 
     private boolean needsTerm() {

@@ -41,6 +41,9 @@ final class LentLoan extends Loan {
     /** The lines of whose use the borrower was last told, whatever it was. */
     final BitSet concerned = new BitSet();
 
+    /** The lines of which it may keep nothing idle, until their shortage is over. */
+    final BitSet recalled = new BitSet();
+
     /** A row for each line: what the loan last counted for in its {@link Lending}. */
     private long[] counted = {};
 
@@ -69,6 +72,12 @@ final class LentLoan extends Loan {
     }
 
     @Override
+    boolean isAwaited(ResourceState resource) {
+        Message.Demand demand = demandFor(resource);
+        return demand != null && (demand.lacking() == null || demand.lacking()[resource.line] > 0 || need(resource) > told.get(resource.line, Offers.LENT) - returned(resource));
+    }
+
+    @Override
     void takeUpEstate() {
         super.takeUpEstate();
         counted = Arrays.copyOf(counted, resources().length * COLUMNS);
@@ -93,6 +102,24 @@ final class LentLoan extends Loan {
         if (standing[quota.line] != amount) {
             standing[quota.line] = amount;
             told.mayHaveChanged(quota.line);
+        }
+    }
+
+    /** What the borrower would hand back at a recall, by its last word. */
+    long recallable(ResourceState resource) {
+        return Math.max(0, outstanding(resource) - Math.max(use(resource), standing(resource)));
+    }
+
+    /** Has it hand back all that is idle, now and for as long as the shortage lasts. */
+    void recall(ResourceState resource) {
+        int line = resource.line;
+        if (!recalled.get(line)) {
+            recalled.set(line);
+            told.mayHaveChanged(line);
+        }
+        boolean knows = told.get(line, Offers.ALLOWANCE) == 0 && told.get(line, Offers.STANDING) <= standing(resource);
+        if (!knows && recallable(resource) > 0) {
+            peer.hurry();
         }
     }
 
@@ -141,6 +168,10 @@ final class LentLoan extends Loan {
                 raiseReturned(resource, Math.min(demand.returned()[line], committed.lent(resource.index, peer.cell)));
             }
             recount(resource);
+            // A top-up that has yet to go out may be all that it lacks.
+            if (isAwaited(resource) && told.get(line, Offers.LENT) < committed.lent(resource.index, peer.cell)) {
+                peer.hurry();
+            }
         });
         ResourceState[] resources = resources();
         for (int line = demand.need().length; changed == null && line < resources.length; line++) {

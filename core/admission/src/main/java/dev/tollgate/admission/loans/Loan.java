@@ -128,6 +128,9 @@ public abstract sealed class Loan permits LentLoan, BorrowedLoan {
     /** Tells the resource what the loans now leave of it. */
     abstract void recount(ResourceState resource);
 
+    /** Whether a query may be waiting for the other end to hear of this end's counter. */
+    abstract boolean isAwaited(ResourceState resource);
+
     /** An owner's resources are only ever added to. */
     void takeUpEstate() {
         takeUpCounters();
@@ -254,8 +257,10 @@ public abstract sealed class Loan permits LentLoan, BorrowedLoan {
     private void propose(Entry entry, ResourceState resource, boolean decidedHere) {
         recount(resource);
         context.proposals().add(entry, outcome -> {
-            if (decidedHere) {
+            if (decidedHere && isAwaited(resource)) {
                 peer.hurry();
+            } else if (decidedHere) {
+                peer.tellSoon();
             }
             reconcile(resource, outcome instanceof Outcome.Refused);
         });

@@ -29,8 +29,8 @@ final class Offers {
     // The columns of the offer.
     static final int LENT = 0;
     private static final int USED_BY_OTHERS = 1;
-    private static final int ALLOWANCE = 2;
-    private static final int STANDING = 3;
+    static final int ALLOWANCE = 2;
+    static final int STANDING = 3;
     private static final int PROMISED = 4;
     private static final int STRANDED = 5;
 
@@ -192,7 +192,7 @@ final class Offers {
         table.set(line, STRANDED, isTold ? resource.stranded() : 0);
         // It may keep nothing idle until its own counter has caught up.
         boolean mayKeepIdle = !loan.overcountsReturns(resource);
-        table.set(line, ALLOWANCE, concerned && mayKeepIdle ? lendings.get(line).allowance : 0);
+        table.set(line, ALLOWANCE, concerned && mayKeepIdle && !loan.recalled.get(line) ? lendings.get(line).allowance : 0);
         table.set(line, STANDING, mayKeepIdle ? loan.standing(resource) : 0);
         table.set(line, PROMISED, isSite ? resource.capacity() - unpromised : 0);
     }

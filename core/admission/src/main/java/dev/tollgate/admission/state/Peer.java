@@ -23,7 +23,9 @@ public final class Peer {
 
     private boolean usesRoom = true;
     private long quietUntil = Timeline.LONG_AGO;
+    private long restsUntil = Timeline.LONG_AGO;
     private boolean urgent;
+    private boolean hasNews;
     private long offeredVersion;
     private long offerAgainAt = Timeline.LONG_AGO;
 
@@ -126,8 +128,13 @@ public final class Peer {
         urgent = true;
     }
 
+    /** It should hear of something before long, though no query waits for that yet. */
+    public void tellSoon() {
+        hasNews = true;
+    }
+
     public long nextSendAt() {
-        return urgent ? quietUntil : Timeline.NEVER;
+        return urgent ? quietUntil : hasNews ? Math.max(quietUntil, restsUntil) : Timeline.NEVER;
     }
 
     /** Whether its leader lacks that version of the configuration, and no copy is likely to be on its way. */
@@ -141,10 +148,12 @@ public final class Peer {
         offerAgainAt = arrivesBy;
     }
 
-    /** The next message goes no sooner than that. */
-    public void sent(long nextAt) {
+    /** The next message goes no sooner than the first time if something waits for it, and otherwise than the second. */
+    public void sent(long urgentAt, long otherAt) {
         urgent = false;
-        quietUntil = nextAt;
+        hasNews = false;
+        quietUntil = urgentAt;
+        restsUntil = otherAt;
     }
 
     public void delay(long by) {
