@@ -18,6 +18,8 @@ public enum Mechanism {
     RUN_TIMES,
     /** The other cells' latest admissions are guessed. */
     DAMPING,
+    /** The last hundredth of a resource is dear where several cells would race for it. */
+    BRINK,
     /** Floors leave room for the bursts of queries that are worth far more for each core-second. */
     PROTECTION
 }

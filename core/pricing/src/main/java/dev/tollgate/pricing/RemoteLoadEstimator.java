@@ -15,6 +15,9 @@ final class RemoteLoadEstimator {
     /** By resource: for each unit that this cell takes, the others are thought to take this many. */
     private double[] gains = {};
 
+    /** By resource, from 0 to 1: how surely several cells would race for its last room. */
+    private double[] contests = {};
+
     RemoteLoadEstimator(Tuning tuning) {
         this.tuning = tuning;
     }
@@ -22,6 +25,7 @@ final class RemoteLoadEstimator {
     void resize(int resources) {
         earlierOwnUse = Arrays.copyOf(earlierOwnUse, resources);
         gains = Arrays.copyOf(gains, resources);
+        contests = Arrays.copyOf(contests, resources);
     }
 
     /** @param unseenQueries how many come to the resource before this cell hears of them */
@@ -33,6 +37,11 @@ final class RemoteLoadEstimator {
         double step = gains[resource] == 0 ? 1 : Math.min(1, stalenessesElapsed);
         earlierOwnUse[resource] += step * (own - earlierOwnUse[resource]);
         gains[resource] = Math.max(0, Math.min(most, others / Math.max(1, earlierOwnUse[resource])));
+        contests[resource] = others > 0 ? Math.max(0, Math.min(1, unseenQueries - 1)) : 0;
+    }
+
+    double contest(int resource) {
+        return contests[resource];
     }
 
     /** To be added to the use that is known. */
