@@ -199,12 +199,20 @@ public final class BorrowedLoan extends Loan {
         }
         Message.Offer offer = offerFor(resource);
         if (offer != null && !peer.silent()) {
-            long low = offer.allowance()[resource.line] / 4;
-            if (resource.onLoan() - resource.need() < low && resource.onLoan() - told.get(resource.line, NEED) >= 2 * low) {
+            if (runsLowUntold(resource, offer.allowance()[resource.line])) {
                 peer.tellSoon();
             }
             raiseReturned(resource, returned(resource) + surplus(resource, offer));
         }
+    }
+
+    /** Whether the float is nearly used up, though the owner takes it to need no top-up. */
+    private boolean runsLowUntold(ResourceState resource, long allowance) {
+        return runsLow(resource, allowance) && resource.onLoan() - told.get(resource.line, NEED) >= allowance / 2;
+    }
+
+    private static boolean runsLow(ResourceState resource, long allowance) {
+        return allowance > 0 && resource.onLoan() - resource.need() < allowance / 4;
     }
 
     Message.Demand demand(Receipts.Span span) {
@@ -236,8 +244,7 @@ public final class BorrowedLoan extends Loan {
     private long bandOf(ResourceState resource) {
         Message.Offer offer = offerFor(resource);
         long allowance = offer == null ? 0 : offer.allowance()[resource.line];
-        long idle = resource.onLoan() - resource.need();
-        return resource.lacking() > 0 || idle < allowance / 4 || !DeadBand.suits(resource, states)
+        return resource.lacking() > 0 || runsLow(resource, allowance) || !DeadBand.suits(resource, states)
                 ? 0
                 : Math.min(allowance / 2, resource.free() / BAND_PARTS);
     }

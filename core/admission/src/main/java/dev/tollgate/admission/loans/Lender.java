@@ -30,7 +30,7 @@ final class Lender {
     private static final double FLOAT_SHARE = 0.2;
 
     /** A float below this share of the capacity is not worth its records. */
-    private static final double LEAST_FLOAT = Double.parseDouble(System.getProperty("least", "0.0005"));
+    private static final double LEAST_FLOAT = 0.00002;
 
     private static final double LEAST_TOP_UP = 0.03;
     private static final int ALLOWANCE_STEPS = 8;
@@ -137,20 +137,17 @@ final class Lender {
         List<LentLoan> changed = all ? loans : List.copyOf(lending.changed);
         meetNeeds(resource, lending, changed);
         boolean isShort = inShortage(resource);
-        boolean recallsSome = isShort && PARTIAL && resource.rule == LoanRule.SITE_OR_LINK && isPlain(resource) && lending.allowance > 0 && recallEnough(resource, lending);
-        boolean allowsMore = !recallsSome && setAllowance(resource, lending);
+        boolean allowsMore = setAllowance(resource, lending);
         boolean divided = setStandingLevels(resource, lending, changed, all || isShort || lending.wasShort);
         if (isShort) {
             lending.queue.forEach(loan -> loan.peer.hurry());
-            if (!recallsSome) {
-                loans.forEach(loan -> loan.recall(resource));
-            }
+            loans.forEach(loan -> loan.recall(resource));
         } else if (!states.poolsOf(resource).isEmpty()) {
             for (LentLoan loan : loans) {
                 grant(resource, loan, backedByPools(resource, loan) - loan.outstanding(resource));
             }
         } else {
-            topUpFloats(resource, lending.allowance, allowsMore || lending.wasShort ? loans : changed);
+            topUpFloats(resource, lending.allowance, allowsMore ? loans : changed);
             if (resource.rule == LoanRule.QUOTA) {
                 boolean anyMayBeLow = divided || lending.owesStanding || resource.used() == 0;
                 topUpStandingLoans(resource, lending, anyMayBeLow ? loans : changed);
@@ -160,42 +157,7 @@ final class Lender {
         if (isShort || lending.wasShort) {
             offers.changedForAll(resource);
         }
-        if (lending.wasShort && !isShort) {
-            loans.forEach(loan -> loan.recalled.clear(resource.line));
-        }
         lending.wasShort = isShort;
-    }
-
-    static final double TOP = Double.parseDouble(System.getProperty("top", "0.2"));
-    static final boolean PARTIAL = Boolean.getBoolean("partial");
-
-    /** Recalls the largest floats, if they are amply enough. Each recall costs four records, and the float's next query a wait. */
-    private boolean recallEnough(ResourceState resource, Lending lending) {
-        long wanted = resource.lacking() - Math.max(0, resource.spare());
-        for (LentLoan loan : lending.queue) {
-            wanted += unmet(resource, loan);
-        }
-        if (lending.lent - lending.used < 2 * wanted) {
-            return false;
-        }
-        wanted *= 2;
-        for (LentLoan loan : loans) {
-            wanted -= loan.recalled.get(resource.line) ? loan.recallable(resource) : 0;
-        }
-        while (wanted > 0) {
-            LentLoan largest = null;
-            for (LentLoan loan : loans) {
-                if (!loan.recalled.get(resource.line) && (largest == null || loan.recallable(resource) > largest.recallable(resource))) {
-                    largest = loan;
-                }
-            }
-            if (largest == null) {
-                return false;
-            }
-            largest.recall(resource);
-            wanted -= largest.recallable(resource);
-        }
-        return true;
     }
 
     /** A pool and its site are settled by each other's figures, and a budget by the date. */
@@ -321,7 +283,7 @@ final class Lender {
         if (!resource.rule.isLentAhead() || states.estate().isLifted(resource.index) || inShortage(resource)) {
             return 0;
         }
-        long share = (long) (Math.max(FLOAT_SHARE * (resource.free() - resource.overdraft()), Math.min(TOP * (resource.free() - resource.overdraft()), 0.03 * resource.capacity())) / loans.size());
+        long share = (long) (FLOAT_SHARE * (resource.free() - resource.overdraft()) / loans.size());
         return share < LEAST_FLOAT * resource.capacity() ? 0 : share;
     }
 }

@@ -41,9 +41,6 @@ final class LentLoan extends Loan {
     /** The lines of whose use the borrower was last told, whatever it was. */
     final BitSet concerned = new BitSet();
 
-    /** The lines of which it may keep nothing idle, until their shortage is over. */
-    final BitSet recalled = new BitSet();
-
     /** A row for each line: what the loan last counted for in its {@link Lending}. */
     private long[] counted = {};
 
@@ -74,7 +71,9 @@ final class LentLoan extends Loan {
     @Override
     boolean isAwaited(ResourceState resource) {
         Message.Demand demand = demandFor(resource);
-        return demand != null && (demand.lacking() == null || demand.lacking()[resource.line] > 0 || need(resource) > told.get(resource.line, Offers.LENT) - returned(resource));
+        long[] lacking = demand == null ? null : demand.lacking();
+        long knownToBorrower = told.get(resource.line, Offers.LENT) - returned(resource);
+        return (lacking != null && lacking[resource.line] > 0) || need(resource) > knownToBorrower;
     }
 
     @Override
@@ -105,20 +104,11 @@ final class LentLoan extends Loan {
         }
     }
 
-    /** What the borrower would hand back at a recall, by its last word. */
-    long recallable(ResourceState resource) {
-        return Math.max(0, outstanding(resource) - Math.max(use(resource), standing(resource)));
-    }
-
-    /** Has it hand back all that is idle, now and for as long as the shortage lasts. */
+    /** The resource is short. A borrower that has any to hand back is told at once, but only once. */
     void recall(ResourceState resource) {
         int line = resource.line;
-        if (!recalled.get(line)) {
-            recalled.set(line);
-            told.mayHaveChanged(line);
-        }
         boolean knows = told.get(line, Offers.ALLOWANCE) == 0 && told.get(line, Offers.STANDING) <= standing(resource);
-        if (!knows && recallable(resource) > 0) {
+        if (!knows && outstanding(resource) > Math.max(use(resource), standing(resource))) {
             peer.hurry();
         }
     }

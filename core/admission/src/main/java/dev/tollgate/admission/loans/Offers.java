@@ -192,7 +192,7 @@ final class Offers {
         table.set(line, STRANDED, isTold ? resource.stranded() : 0);
         // It may keep nothing idle until its own counter has caught up.
         boolean mayKeepIdle = !loan.overcountsReturns(resource);
-        table.set(line, ALLOWANCE, concerned && mayKeepIdle && !loan.recalled.get(line) ? lendings.get(line).allowance : 0);
+        table.set(line, ALLOWANCE, concerned && mayKeepIdle ? lendings.get(line).allowance : 0);
         table.set(line, STANDING, mayKeepIdle ? loan.standing(resource) : 0);
         table.set(line, PROMISED, isSite ? resource.capacity() - unpromised : 0);
     }

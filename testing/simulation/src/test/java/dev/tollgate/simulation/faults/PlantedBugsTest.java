@@ -25,6 +25,7 @@ import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.AnsweredOnce;
 import dev.tollgate.simulation.invariants.DecisionsNeverChange;
 import dev.tollgate.simulation.invariants.GossipAddsUp;
+import dev.tollgate.simulation.invariants.GossipHidesNoRoom;
 import dev.tollgate.simulation.invariants.HoldersFit;
 import dev.tollgate.simulation.invariants.LeasesHonoured;
 import dev.tollgate.simulation.invariants.LoansAgree;
@@ -69,6 +70,14 @@ class PlantedBugsTest {
     @Test
     void changesThatAreTakenForHeardOnceTheyAreSent() {
         assertCaught(GossipAddsUp.class, PlantedBugs.confirmingAhead());
+    }
+
+    @Test
+    void useThatIsToldTooHighOrFarTooLow() {
+        for (int factor : List.of(2, 0)) {
+            assertCaught(GossipHidesNoRoom.class, inCounters(gossip -> gossip.asOwner().usedByOthers(), factor));
+            assertCaught(GossipHidesNoRoom.class, inCounters(gossip -> gossip.asBorrower().need(), factor));
+        }
     }
 
     @Test
