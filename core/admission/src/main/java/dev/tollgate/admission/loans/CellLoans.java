@@ -146,7 +146,8 @@ public final class CellLoans {
      */
     public Message.Gossip afresh(Message.Gossip gossip, int cell, boolean exact) {
         Receipts.Span all = new Receipts.Span(gossip.stamp(), null, gossip.stamp());
-        return gossip.withWholeLoans(lender.offers().afresh(to(cell), all, exact), from(cell).afresh(all, exact));
+        return gossip.withWholeLoans(
+                lender.offers().afresh(to(cell), all, exact), from(cell).afresh(all, exact));
     }
 
     /** Returns whether lease time must run, for something that is out to come back. */

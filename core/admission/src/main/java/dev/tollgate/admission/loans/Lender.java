@@ -1,25 +1,16 @@
 package dev.tollgate.admission.loans;
 
-import static java.util.Objects.requireNonNullElse;
-
-import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.Overdraft;
 import dev.tollgate.admission.state.Peers;
-import dev.tollgate.admission.state.Receipts;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Custody;
 import dev.tollgate.ledger.LoanRule;
-import dev.tollgate.model.Resource;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Shares this cell's resources out among its {@link LentLoan}s. It acts on what each borrower last said that it needs, so
@@ -85,6 +76,9 @@ final class Lender {
             }
             resource.touch();
             recount(resource);
+            if (resource.rule.isPool() && states.siteOf(resource).owned) {
+                recount(states.siteOf(resource));
+            }
         }
     }
 
@@ -264,7 +258,8 @@ final class Lender {
     }
 
     private boolean inShortage(ResourceState resource) {
-        return lendings.get(resource.line).isShort(resource.lacking());
+        // The site of a closed pool may have moved to another cell.
+        return resource.owned ? lendings.get(resource.line).isShort(resource.lacking()) : resource.lacking() > 0;
     }
 
     /** The most that each borrower may keep idle. A site and its shared pool have the same. */

@@ -108,7 +108,8 @@ final class StandingLoans {
         boolean fits = !tight.get(quota.line) && fits(quota, states.cell(), quota.need(), keptBack);
         for (LentLoan loan : changed) {
             long need = loan.need(quota);
-            fits = fits && fits(quota, loan.peer.cell, withFloat(need, floatOf(loan, quota, aFloat)), loan.standing(quota));
+            fits = fits
+                    && fits(quota, loan.peer.cell, withFloat(need, floatOf(loan, quota, aFloat)), loan.standing(quota));
         }
         return fits;
     }
@@ -157,7 +158,10 @@ final class StandingLoans {
         }
         claims.add(claim(quota, states.cell(), ownPart, quota.need(), 0));
         long[] parts = QuotaDivision.divide(total, claims);
-        tight.set(quota.line, IntStream.range(0, parts.length).anyMatch(place -> parts[place] < claims.get(place).recent()));
+        tight.set(
+                quota.line,
+                IntStream.range(0, parts.length)
+                        .anyMatch(place -> parts[place] < claims.get(place).recent()));
         for (int place = 0; place < following.size(); place++) {
             following.get(place).setStanding(quota, parts[place]);
         }

@@ -26,8 +26,18 @@ public final class GossipHidesNoRoom implements Invariant {
         Message.Gossip said = WholeGossip.complete(gossip, lastSaid.get(channel));
         lastSaid.put(channel, said);
         Message.Gossip exact = leader.exactly(gossip, cell);
-        checkUse(leader, leader.cell(), said.asOwner().usedByOthers(), exact.asOwner().usedByOthers(), null);
-        checkUse(leader, cell, said.asBorrower().need(), exact.asBorrower().need(), exact.asBorrower().lacking());
+        checkUse(
+                leader,
+                leader.cell(),
+                said.asOwner().usedByOthers(),
+                exact.asOwner().usedByOthers(),
+                null);
+        checkUse(
+                leader,
+                cell,
+                said.asBorrower().need(),
+                exact.asBorrower().need(),
+                exact.asBorrower().lacking());
         long[] promised = said.asOwner().promised();
         long[] reallyPromised = exact.asOwner().promised();
         for (int line = 0; promised != null && reallyPromised != null && line < promised.length; line++) {
@@ -52,7 +62,8 @@ public final class GossipHidesNoRoom implements Invariant {
     private boolean isClose(LeaderProcess leader, int owner, int line, long told, long exact) {
         Estate estate = leader.estate();
         long capacity = estate.resource(estate.ownedBy(owner)[line]).capacity();
-        boolean isUntold = told == 0 && estate.resource(estate.ownedBy(owner)[line]).isTenantQuota();
+        boolean isUntold =
+                told == 0 && estate.resource(estate.ownedBy(owner)[line]).isTenantQuota();
         return exact - told <= (capacity - told) / 16 + (isUntold ? capacity / 2 : 0);
     }
 

@@ -75,8 +75,12 @@ class PlantedBugsTest {
     @Test
     void useThatIsToldTooHighOrFarTooLow() {
         for (int factor : List.of(2, 0)) {
-            assertCaught(GossipHidesNoRoom.class, inCounters(gossip -> gossip.asOwner().usedByOthers(), factor));
-            assertCaught(GossipHidesNoRoom.class, inCounters(gossip -> gossip.asBorrower().need(), factor));
+            assertCaught(
+                    GossipHidesNoRoom.class,
+                    inCounters(gossip -> gossip.asOwner().usedByOthers(), factor));
+            assertCaught(
+                    GossipHidesNoRoom.class,
+                    inCounters(gossip -> gossip.asBorrower().need(), factor));
         }
     }
 
