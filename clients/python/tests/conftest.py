@@ -12,7 +12,10 @@ from virtual import World
 
 TOLLGATE = Path(__file__).resolve().parents[3] / "bin" / "tollgate"
 TOPOLOGY = {
-    "sites": [{"name": name, "region": "eu", "servers": 1, "cores_per_server": 100} for name in ("fra", "ams", "lon")],
+    "sites": [
+        {"name": name, "region": "eu", "servers": 1, "cores_per_server": 100, "resources": {"memory_gb": 10}}
+        for name in ("fra", "ams", "lon")
+    ],
     "links": [
         {"a": a, "b": b, "gbps": 10, "usd_per_gb": 0.02, "rtt_ms": 8}
         for a, b in (("fra", "ams"), ("ams", "lon"), ("lon", "fra"))

@@ -93,6 +93,23 @@ def test_the_command_gets_its_arguments_byte_for_byte(run: Run, locale: str) -> 
     assert printed.split(b"\0")[:-1] == words
 
 
+def test_a_command_is_told_its_memory_and_its_forks_count_once(run: Run) -> None:
+    run.query["inputs"][0]["resources"] = {"memory_gb": 0.25}
+    job = "import os, time; held = b'x' * 150_000_000; os.fork(); os.fork(); time.sleep(2)"
+    assert run.output("sh", "-c", f'echo $TOLLGATE_MEMORY_GB; {sys.executable} -c "{job}"') == b"0.25\n"
+    record = run.client.get(run.query["id"])
+    assert record and record.placement and record.placement.resources == {"fra": {"memory_gb": 0.25}}
+
+
+def test_a_command_that_passes_its_memory_is_killed(run: Run) -> None:
+    run.query["inputs"][0]["resources"] = {"memory_gb": 0.1}
+    job = "import signal, time; signal.signal(15, signal.SIG_IGN); held = b'x' * 150_000_000; time.sleep(1000)"
+    process = run.start(sys.executable, "-c", job, stderr=subprocess.PIPE)
+    assert b"and its query reserved 0.1. Ask for more memory_gb." in process.communicate(timeout=LONGEST_WAIT_S)[1]
+    assert process.returncode != 0
+    assert run.state() == "cancelled"
+
+
 def test_the_command_gets_its_callers_variables(run: Run) -> None:
     given = {name: f"my {name}\n".encode() + b"\xff" for name in ("script", "options", "home", "jar", "java", "a.b")}
     printed = run.output("env", "-0", env={**os.environ, **given})

@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypedDict
 
 
@@ -19,6 +19,7 @@ class Input(_RequiredInput, total=False):
     group: str
     allowed_sites: list[str]
     days: int
+    resources: dict[str, float]
 
 
 class _RequiredQuery(TypedDict):
@@ -85,6 +86,7 @@ class Placement:
     """`floor` is the speed that is reserved, from 0 to 1. It is under 1 only with a deadline, or if `preemptible`.
 
     `rigid` work is preemptible and cannot slow, so it runs at full speed or is stopped.
+    `resources` has the memory, GPUs and the like by site and name. They are reserved in full, whatever the floor.
     """
 
     parts: list[Part]
@@ -95,6 +97,7 @@ class Placement:
     deadline: Deadline | None = None
     preemptible: bool = False
     rigid: bool = False
+    resources: dict[str, dict[str, float]] = field(default_factory=dict)
 
     @property
     def sites(self) -> list[str]:
@@ -108,14 +111,15 @@ class Placement:
         deadline = Deadline(terms["finish_within_s"], terms["shortest_s"]) if terms else None
         floor, preemptible = body.get("floor", 1), "preemptible" in body
         rigid = preemptible and not body["preemptible"]["can_slow"]
+        resources = reserved.get("resources", {})
         return Placement(
-            parts, reserved["millicores"], reserved["kbps"], body["usd"], floor, deadline, preemptible, rigid
+            parts, reserved["millicores"], reserved["kbps"], body["usd"], floor, deadline, preemptible, rigid, resources
         )
 
 
 @dataclass(frozen=True)
 class Blocker:
-    """A site or link that stood in the way, in millicores or kbit/s."""
+    """What stood in the way, in millicores, kbit/s, or thousandths of a resource such as `fra/memory_gb`."""
 
     resource: str
     needed: int

@@ -1,5 +1,5 @@
 import { byId, hint, html, render, table } from "./dom.js";
-import { amount, duration, isLink, isQuota, number, sum } from "./units.js";
+import { amount, duration, isLink, isQuota, namedIn, number, sum } from "./units.js";
 
 const MOST_ROWS = 8;
 
@@ -9,7 +9,7 @@ export function showLoans({ cells, resources, loans }) {
     silent.size === 0 ? "No cores or links are on loan." : "The cells that answer know of no cores or links on loan.";
   const rows = cells.flatMap(({ name }) =>
     loanRows(
-      loans.filter((loan) => loan.borrower === name && !isQuota(loan.resource)),
+      loans.filter((loan) => loan.borrower === name && !isQuota(loan.resource) && !namedIn(loan.resource)),
       silent,
     ),
   );

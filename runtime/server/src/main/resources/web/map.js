@@ -158,7 +158,8 @@ function describePointed() {
 }
 
 function describePicked(known) {
-  const own = known.filter(({ name }) => name.split(">").includes(pickedSite));
+  const stocks = [...resources.values()].filter(({ name }) => name.startsWith(`${pickedSite}/`));
+  const own = [...known.filter(({ name }) => name.split(">").includes(pickedSite)), ...stocks];
   const queries = (state) => [" ", action({ list: state, site: pickedSite }, state)];
   render(
     byId("picked"),

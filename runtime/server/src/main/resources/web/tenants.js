@@ -129,6 +129,7 @@ function limitLines(limit) {
   if ("parent" in limit) settings.unshift(`under ${limit.parent}`);
   return [
     QUOTAS.filter(([field]) => field in limit).map(([, kind, words]) => quotaLine(`${kind}:${limit.name}`, words)),
+    Object.keys(limit.max_resources ?? {}).map((name) => quotaLine(`resources.${name}:${limit.name}`, "")),
     Object.keys(limit.guaranteed_cores ?? {}).map((site) =>
       quotaLine(`guaranteed:${site}:${limit.name}`, ` guaranteed at ${site}`),
     ),

@@ -41,9 +41,13 @@ export const isLink = (name) => name.includes(">") && !isQuota(name);
 
 export const isQuota = (name) => name.includes(":");
 
+/** The name of the memory, GPUs or the like that a site's stock or a tenant's quota is of, if it is one. */
+export const namedIn = (name) => name.match(isQuota(name) ? /^resources\.([^:]+):/ : /\/(.+)/)?.[1];
+
 /** Turns millicores, kbit/s or millionths of a dollar into cores, Gbit/s or dollars. */
 export const amount = (name, value) => {
   if (/^usd-(day|month):/.test(name)) return dollars(value / 1e6);
+  if (namedIn(name)) return `${number(value / 1e3)} ${namedIn(name)}`;
   if (name.startsWith("running:")) return `${count(value)} ${value === 1 ? "query" : "queries"}`;
   return isLink(name) || name.startsWith("bandwidth:")
     ? `${number(value / 1e6)} Gbit/s`

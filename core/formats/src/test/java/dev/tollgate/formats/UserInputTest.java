@@ -22,6 +22,7 @@ import net.jqwik.api.constraints.Size;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class UserInputTest {
@@ -94,6 +95,35 @@ class UserInputTest {
                     .isInstanceOf(InvalidInputException.class)
                     .hasMessageContaining(field);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"-1", "1e10", "null", "\"8 GB\"", "\"NaN\"", "[1]"})
+    void aBadAmountOfAResourceNamesItsField(String amount) {
+        String query = QUERY.replace("\"gb\"", "\"resources\": {\"gpus\": %s}, \"gb\"".formatted(amount));
+        assertThatThrownBy(() -> Json.parse(query.getBytes(UTF_8), Query.class))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageStartingWith("inputs[0].resources.gpus");
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {
+                "{gpus: 1.5} | whole_resources: [gpus] | sites[0].resources.gpus",
+                "{gpus: 1} | whole_resources: [gpu] | whole_resources",
+                "{gpus: 1} | tenants: [{name: t, max_resources: {gpu: 1}}] | tenants[0].max_resources.gpu",
+                "{gpus: -1} | links: [] | sites[0].resources.gpus",
+                "{a/b: 1} | links: [] | sites[0].resources",
+                "{fra: 1} | links: [] | sites[0].name",
+                "{a: 1, b: 1, c: 1, d: 1, e: 1, f: 1, g: 1, h: 1, i: 1} | links: [] | sites[0].resources"
+            })
+    void aTopologyWithBadResourcesNamesTheField(String resources, String more, String field) {
+        String topology = "sites: [{name: fra, region: r, servers: 1, cores_per_server: 1, resources: %s}]%n%s"
+                .formatted(resources, more);
+        assertThatThrownBy(() -> Documents.parse(topology.getBytes(UTF_8), Topology.class))
+                .isInstanceOf(InvalidInputException.class)
+                .hasMessageContaining(field + ":");
     }
 
     @Test

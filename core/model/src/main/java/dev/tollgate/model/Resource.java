@@ -19,6 +19,11 @@ public record Resource(
         NAMED
     }
 
+    /** A site's cores, or one of its named resources. Lost workers take their share of both. */
+    public boolean isOnServers() {
+        return kind == Kind.COMPUTE || kind == Kind.NAMED;
+    }
+
     /** A part of a site: see {@link Guarantees}. */
     public boolean isPool() {
         return kind == Kind.QUOTA && from != Estate.NONE;

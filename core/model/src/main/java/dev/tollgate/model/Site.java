@@ -76,6 +76,14 @@ public record Site(
         return NamedResources.thousandthsOffered(resources.getOrDefault(resource, 0.0));
     }
 
+    /** The part of {@link #thousandthsOf} that goes with so many of its millicores, since its servers are taken to be alike. */
+    public long thousandthsWith(String resource, long millicores) {
+        long all = 1000L * servers * coresPerServer;
+        return millicores >= all
+                ? thousandthsOf(resource)
+                : (long) ((double) thousandthsOf(resource) * (double) millicores / (double) all + 1e-6);
+    }
+
     public Site withResources(Map<String, Double> other) {
         return new Site(name, region, servers, coresPerServer, state, other);
     }

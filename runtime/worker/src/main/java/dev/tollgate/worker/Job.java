@@ -1,5 +1,6 @@
 package dev.tollgate.worker;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -27,9 +28,10 @@ public record Job(
     /** A worker. */
     public record Place(String site, String name) {}
 
-    /** Work that holds cores. A stream is null if it crosses no link. */
+    /** Work that holds cores, and its memory at any speed. A stream is null if it crosses no link. */
     public record Task(
             long millicores,
             @Nullable Stream input,
-            @Nullable Stream output) {}
+            @Nullable Stream output,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long memoryMb) {}
 }

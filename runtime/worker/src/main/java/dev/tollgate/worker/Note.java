@@ -11,8 +11,12 @@ public sealed interface Note {
      * From an agent: asks for a heartbeat, and says how much of the site the worker stands for.
      *
      * @param to null from release 0.3.0
+     * @param memoryMb null if the site names no memory
      */
-    record RollCall(long millicores, @Nullable Recipient to) implements Note {}
+    record RollCall(
+            long millicores,
+            @Nullable Recipient to,
+            @Nullable Long memoryMb) implements Note {}
 
     /**
      * A worker's sign of life.

@@ -84,6 +84,13 @@ final class RunningJob {
         return !over;
     }
 
+    /** Until its tasks are done or it is stopped, however slowly it runs. */
+    long memoryMb() {
+        return worked || !mayRun()
+                ? 0
+                : job.tasks().stream().mapToLong(Job.Task::memoryMb).sum();
+    }
+
     double millicoresAtFloor() {
         return floor * millicores();
     }
@@ -210,7 +217,7 @@ final class RunningJob {
         }
     }
 
-    private void fail(String why) {
+    void fail(String why) {
         tell(new Note.Failed(job.key(), why));
         stop();
     }

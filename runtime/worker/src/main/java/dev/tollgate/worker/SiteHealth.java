@@ -3,6 +3,7 @@ package dev.tollgate.worker;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.LiveWorkers;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.model.Site;
 import dev.tollgate.transport.Connection;
@@ -147,7 +148,7 @@ public final class SiteHealth implements AutoCloseable {
         }
         watch.unansweredSinceMs = Math.min(watch.unansweredSinceMs, Monotonic.millis());
         watch.connection = mesh.to(address);
-        watch.connection.send(new Note.RollCall(millicores, watch.worker));
+        watch.connection.send(new Note.RollCall(millicores, watch.worker, memoryMbWith(millicores)));
     }
 
     private synchronized void hear(Connection<Note> from) {
@@ -159,6 +160,13 @@ public final class SiteHealth implements AutoCloseable {
                 watch.unansweredSinceMs = NEVER;
             }
         }
+    }
+
+    private @Nullable Long memoryMbWith(long millicores) {
+        Site known = site.get();
+        return known == null || !known.resources().containsKey(NamedResources.MEMORY_GB)
+                ? null
+                : known.thousandthsWith(NamedResources.MEMORY_GB, millicores);
     }
 
     private long share(int rank) {

@@ -126,6 +126,7 @@ public final class Worker implements AutoCloseable {
             }
             calledAtMs = Monotonic.millis();
             millicores = call.millicores();
+            workshop.setMemoryMb(Objects.requireNonNullElse(call.memoryMb(), Long.MAX_VALUE));
         }
         if (note instanceof Note.RollCall || note instanceof Note.Hello) {
             workshop.heardFrom(from);

@@ -17,7 +17,8 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A worker's jobs. If they want more cores than it stands for, floors come first, and the rest slow down alike. */
+/** A worker's jobs. If they want more cores than it stands for, floors come first, and the rest slow down alike. Memory
+ * cannot be shared out, so a job that would take it past its own fails. */
 final class Workshop implements Origin {
     /** A read can overtake the order that announces its stream. */
     private static final long EARLY_STREAM_MS = 5000;
@@ -33,10 +34,20 @@ final class Workshop implements Origin {
     private final List<Early> early = new ArrayList<>();
     private double floorsServed = 1;
     private double spareServed = 1;
+    private long memoryMb = Long.MAX_VALUE;
+
+    void setMemoryMb(long share) {
+        memoryMb = share;
+    }
 
     void start(Job job, long deadlineMs, DriverLink driver, Forwarder forwarder) {
         RunningJob running = new RunningJob(job, deadlineMs, driver, forwarder);
         if (jobs.putIfAbsent(job.key(), running) == null && running.mayRun()) {
+            if (running.memoryMb() > 0
+                    && jobs.values().stream().mapToLong(RunningJob::memoryMb).sum() > memoryMb) {
+                running.fail("the worker is out of memory");
+                return;
+            }
             running.begin();
             early.removeIf(this::handOver);
         }

@@ -40,7 +40,7 @@ class PaceTest {
         Documents.write(
                 file, new NodeConfig("w", NodeConfig.Role.WORKER, "a", null, null, listen, founding, List.of(), null));
         worker = Worker.start(file);
-        dial().send(new Note.RollCall(8000, null));
+        dial().send(new Note.RollCall(8000, null, 1000L));
     }
 
     @AfterEach
@@ -79,6 +79,23 @@ class PaceTest {
         assertThat(progress.take()).isEqualTo(new Note.Worked("told"));
     }
 
+    @Test
+    void aPausedJobKeepsItsMemoryUntilItIsStopped() throws InterruptedException {
+        Connection<Note> driver = keepGreeting(dial());
+        driver.send(new Note.RollCall(8000, null, 1000L));
+        driver.send(new Note.Start(holding("paused", 100, 700), NO_DEADLINE, false));
+        driver.send(new Note.Start(holding("too much", 0, 301), NO_DEADLINE, false));
+        assertThat(progress.take()).isEqualTo(new Note.Failed("too much", "the worker is out of memory"));
+
+        driver.send(new Note.Stop("paused"));
+        driver.send(new Note.Start(holding("all", 0, 1000), NO_DEADLINE, false));
+        assertThat(progress.take()).isEqualTo(new Note.Worked("all"));
+    }
+
+    private static Job holding(String key, double runsS, long memoryMb) {
+        return new Job(key, 1, runsS, 0.0, List.of(), List.of(new Job.Task(1000, null, null, memoryMb)), List.of());
+    }
+
     private Connection<Note> dial() {
         return new Mesh<Note>(loops, null, Note.class, (note, from) -> {
                     if (note instanceof Note.Progress) {
@@ -94,6 +111,6 @@ class PaceTest {
     }
 
     private static Job job(String key, double runsS) {
-        return new Job(key, 1, runsS, 0.0, List.of(), List.of(new Job.Task(1000, null, null)), List.of());
+        return new Job(key, 1, runsS, 0.0, List.of(), List.of(new Job.Task(1000, null, null, 0)), List.of());
     }
 }

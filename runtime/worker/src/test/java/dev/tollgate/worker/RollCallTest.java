@@ -39,9 +39,9 @@ class RollCallTest {
                 loops) {
             Connection<Note> toWorker = mesh.to(listen.mesh());
 
-            toWorker.send(new Note.RollCall(1, Recipient.atSite("twin", "w", "a")));
-            toWorker.send(new Note.RollCall(2, Recipient.atSite("prod", "w", "b")));
-            toWorker.send(new Note.RollCall(3, Recipient.atSite("prod", "w", "a")));
+            toWorker.send(new Note.RollCall(1, Recipient.atSite("twin", "w", "a"), null));
+            toWorker.send(new Note.RollCall(2, Recipient.atSite("prod", "w", "b"), null));
+            toWorker.send(new Note.RollCall(3, Recipient.atSite("prod", "w", "a"), null));
 
             assertThat(((Note.Heartbeat) heartbeats.take()).millicores()).isEqualTo(3);
         }

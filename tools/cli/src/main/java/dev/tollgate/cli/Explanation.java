@@ -39,6 +39,7 @@ record Explanation(
         if (decision instanceof Decision.Admission admission) {
             amounts.putAll(admission.placement().reserved().millicores());
             amounts.putAll(admission.placement().reserved().kbps());
+            amounts.putAll(admission.placement().reserved().thousandths());
         } else if (decision instanceof Decision.Rejection rejection) {
             rejection.blockedBy().forEach(blocker -> amounts.put(blocker.resource(), blocker.needed()));
         }
@@ -93,16 +94,19 @@ record Explanation(
     }
 
     private static List<String> choice(Decision.Admission admission) {
+        String reserved = admission.placement().reserved().resources().isEmpty()
+                ? "nothing is reserved"
+                : "only its resources are reserved";
         if (admission.placement().preemptible() != null) {
             return List.of(
-                    "It or its tenant is preemptible, so nothing is reserved, and it runs on what others leave spare.",
+                    "It or its tenant is preemptible, so " + reserved + ", and it runs on what others leave spare.",
                     admission.placement().rigid()
                             ? "It cannot slow, so it is stopped and cancelled if a reservation needs its room."
                             : "It is slowed when others need its room.");
         }
         if (admission.placement().floor() == 0) {
             return List.of(
-                    "It could buy no floor, so nothing is reserved, and it runs on what others leave spare.",
+                    "It could buy no floor, so " + reserved + ", and it runs on what others leave spare.",
                     "It gives up once even full speed would be late.");
         }
         return List.of(

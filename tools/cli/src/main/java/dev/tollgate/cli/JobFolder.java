@@ -5,6 +5,7 @@ import dev.tollgate.model.Placement;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -28,6 +29,11 @@ record JobFolder(Path path) implements AutoCloseable {
         Files.writeString(path.resolve("placement.json"), json);
         List<String> variables = new ArrayList<>(
                 List.of("TOLLGATE_QUERY_ID=" + id, "TOLLGATE_SITES=" + String.join(",", Wording.sites(placement))));
+        double memoryGb = JobMemory.reservedGb(placement);
+        if (memoryGb > 0) {
+            variables.add("TOLLGATE_MEMORY_GB="
+                    + BigDecimal.valueOf(memoryGb).stripTrailingZeros().toPlainString());
+        }
         if (json.getBytes(StandardCharsets.UTF_8).length <= LONGEST_VARIABLE) {
             variables.add("TOLLGATE_PLACEMENT=" + json);
         }

@@ -139,7 +139,7 @@ final class ProcessFamily {
         return !process.isAlive() || (status.contains("\nState:\tZ") && status.contains("\nThreads:\t1\n"));
     }
 
-    private static String read(ProcessHandle process, String file) {
+    static String read(ProcessHandle process, String file) {
         try {
             return Files.readString(Path.of("/proc", Long.toString(process.pid()), file), StandardCharsets.ISO_8859_1);
         } catch (IOException goneOrNotLinux) {

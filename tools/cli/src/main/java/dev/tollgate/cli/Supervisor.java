@@ -42,6 +42,7 @@ final class Supervisor {
     private final ProcessFamily family = new ProcessFamily(mark);
     private List<String> toldDown = List.of();
     private @Nullable Orphans orphans;
+    private boolean overItsMemory;
 
     /** {@code tell} must not block. {@code followsSpeed} is whether the command slows its work by itself. */
     Supervisor(
@@ -128,6 +129,12 @@ final class Supervisor {
                     return false;
                 }
             }
+            String excess = JobMemory.excess(family, JobMemory.reservedGb(reservation.placement()));
+            if (excess != null) {
+                tell.accept(excess + " Killing the command.");
+                overItsMemory = true;
+                return false;
+            }
             if (lacksItsPauser(watchdog)) {
                 break;
             }
@@ -188,7 +195,8 @@ final class Supervisor {
         }
         Duration left = reservation.remaining();
         Duration allowed = left.isZero() ? GRACE_AFTER_LOSS : left.minusMillis(WATCH_MS);
-        return family.stop(Collections.min(List.of(grace, allowed)));
+        // A grace period would let it go on taking what belongs to others.
+        return family.stop(overItsMemory ? Duration.ZERO : Collections.min(List.of(grace, allowed)));
     }
 
     /** Work that cannot be killed still uses its room. Returns whether it ended while the lease could be kept. */

@@ -3,6 +3,7 @@ package dev.tollgate.cli;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Quota;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Site;
@@ -12,6 +13,7 @@ import dev.tollgate.model.TopologyView;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +56,17 @@ final class TopologyListing {
                     Wording.amount(site.name(), compute.capacity()),
                     occupancy.reservedText(compute),
                     site.state() == Site.State.ACTIVE ? excess(compute) : emptiness(index));
+            for (String name : site.resources().keySet()) {
+                Resource stock = estate.resource(estate.named(index, name));
+                table.row(
+                        stock.name(),
+                        "",
+                        "",
+                        "",
+                        Wording.amount(stock.name(), stock.capacity()),
+                        occupancy.reservedText(stock),
+                        excess(stock));
+            }
         }
         return table;
     }
@@ -62,6 +75,13 @@ final class TopologyListing {
         Resource compute = estate.resource(estate.compute(site));
         if (!occupancy.settled(compute)) {
             return "not empty: " + occupancy.remainder(compute);
+        }
+        Optional<Resource> held = resources(estate)
+                .filter(stock ->
+                        stock.kind() == Resource.Kind.NAMED && stock.from() == site && !occupancy.settled(stock))
+                .findFirst();
+        if (held.isPresent()) {
+            return "not empty: " + occupancy.remainder(held.get());
         }
         boolean linksClosed = resources(estate)
                 .filter(link -> link.from() == site || link.to() == site)
@@ -112,6 +132,13 @@ final class TopologyListing {
                 "max_monthly_usd",
                 limit.maxMonthlyUsd(),
                 BillingPeriod.MONTH.budgetName(limit.name()));
+        limit.maxResources()
+                .forEach((name, most) -> quota(
+                        table,
+                        limit.name(),
+                        "max_resources." + name,
+                        most,
+                        NamedResources.quotaName(name, limit.name())));
         limit.guaranteedCores()
                 .forEach((site, cores) -> quota(
                         table, limit.name(), "guaranteed at " + site, cores, Guarantees.ownPool(site, limit.name())));

@@ -53,9 +53,7 @@ final class TopologyPreview {
     /** A fenced cell lends nothing more. */
     static List<String> strandedQuotas(Estate estate, List<String> lostCells) {
         return estate.topology().tenants().stream()
-                .flatMap(limit -> Quota.ALL.stream()
-                        .filter(quota -> quota.isSetBy(limit))
-                        .map(quota -> stranded(estate, lostCells, quota.resourceName(limit.name()))))
+                .flatMap(limit -> Quota.setBy(limit).keySet().stream().map(quota -> stranded(estate, lostCells, quota)))
                 .flatMap(List::stream)
                 .toList();
     }
@@ -90,12 +88,14 @@ final class TopologyPreview {
     private static Map<Setting, String> settings(Topology topology) {
         Map<Setting, String> settings = new LinkedHashMap<>();
         put(settings, "estate", "admission_usd", topology.admissionUsd());
+        topology.wholeResources().forEach(name -> putText(settings, "resource " + name, "whole", "yes"));
         for (Site site : topology.sites()) {
             String subject = "site " + site.name();
             settings.put(new Setting(subject, "region"), site.region());
             put(settings, subject, "servers", site.servers());
             put(settings, subject, "cores_per_server", site.coresPerServer());
             settings.put(new Setting(subject, "state"), TopologyListing.state(site));
+            site.resources().forEach((name, amount) -> put(settings, subject, "resources." + name, amount));
         }
         for (Link link : topology.links()) {
             String subject = "link "
@@ -117,6 +117,7 @@ final class TopologyPreview {
             put(settings, subject, "default_deadline", limit.defaultDeadline());
             put(settings, subject, "max_cores", limit.maxCores());
             put(settings, subject, "max_gbps", limit.maxGbps());
+            limit.maxResources().forEach((name, most) -> put(settings, subject, "max_resources." + name, most));
             put(settings, subject, "max_value", limit.maxValue());
             put(settings, subject, "max_lease_s", limit.maxLeaseS());
             put(settings, subject, "max_query_usd", limit.maxQueryUsd());

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Query;
 import java.math.BigDecimal;
 import java.math.MathContext;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Edits to a query that might change its decision, each under a description. */
 final class Variations {
@@ -62,7 +64,22 @@ final class Variations {
             addToInputs(
                     "1/" + times + " of the cores",
                     input -> input.put("cores", input.path("cores").asDouble() / times));
+            for (String name : namesIn(rejection)) {
+                // Rounded up, in case the resource is whole.
+                addToInputs("1/" + times + " of the " + name, input -> {
+                    double asked = input.path("resources").path(name).asDouble();
+                    input.withObjectProperty("resources")
+                            .put(name, asked == Math.rint(asked) ? Math.ceil(asked / times) : asked / times);
+                });
+            }
         }
+    }
+
+    private static List<String> namesIn(Decision.Rejection rejection) {
+        return rejection.blockedBy().stream()
+                .flatMap(blocker -> Stream.ofNullable(NamedResources.nameIn(blocker.resource())))
+                .distinct()
+                .toList();
     }
 
     private void constrain() {

@@ -45,6 +45,7 @@ import picocli.CommandLine.Option;
 final class WhatIfCommand implements Callable<Integer> {
     private static final String AS_IT_IS = "as it is";
     private static final Pattern LINK = Pattern.compile("([^,>]+)[,>]([^,>]+)");
+    private static final Pattern STOCK = Pattern.compile("([^/]+)/([^/]+)");
     private static final Pattern EQUAL_RULES = Pattern.compile("lift|keep");
     private static final Pattern COPY = Pattern.compile("(.+)=([^=:]+):(\\d{1,6})");
 
@@ -78,6 +79,9 @@ final class WhatIfCommand implements Callable<Integer> {
 
     @Option(names = "--servers", paramLabel = "SITE=N", description = "Gives a site so many servers.")
     Map<String, Integer> servers = new LinkedHashMap<>();
+
+    @Option(names = "--resource", paramLabel = "SITE/NAME=N", description = "Gives a site so much of a named resource.")
+    Map<String, Double> resources = new LinkedHashMap<>();
 
     @Option(names = "--gbps", paramLabel = "A,B=N", description = "Gives a link this speed.")
     Map<String, Double> gbps = new LinkedHashMap<>();
@@ -149,7 +153,7 @@ final class WhatIfCommand implements Callable<Integer> {
                 Documents.read(topology, Topology.class), ReplayOptions.of(Policies.named(Policies.DEFAULT)));
         before = catalog == null ? before : withCatalog(before, catalog);
         if (Stream.of(edited, editedCatalog, maxWaitS, deadline).allMatch(Objects::isNull)
-                && Stream.of(servers, gbps, maxCores, maxGbps, maxRunning, weights)
+                && Stream.of(servers, resources, gbps, maxCores, maxGbps, maxRunning, weights)
                         .allMatch(Map::isEmpty)
                 && copies.isEmpty()) {
             throw new InvalidInputException("", "Nothing is changed. Give an edit, such as --servers SITE=N.");
@@ -199,6 +203,10 @@ final class WhatIfCommand implements Callable<Integer> {
         after = deadline == null ? after : after.withDeadline(Require.between("--deadline", deadline, 1, 1000));
         for (var site : servers.entrySet()) {
             after = after.withServers(site.getKey(), site.getValue());
+        }
+        for (var stock : resources.entrySet()) {
+            Matcher names = match("--resource", stock.getKey(), STOCK, "fra/memory_gb=512");
+            after = after.withResource(names.group(1), names.group(2), stock.getValue());
         }
         for (var link : gbps.entrySet()) {
             Matcher ends = match("--gbps", link.getKey(), LINK, "fra,ams=80");

@@ -6,6 +6,7 @@ import dev.tollgate.model.CapacityView.Figures;
 import dev.tollgate.model.CapacityView.ResourceView;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
@@ -70,13 +71,17 @@ final class Wording {
         return name.isEmpty() ? "input " + index : name;
     }
 
-    /** From millicores, kbit/s, queries or millionths of a dollar. */
+    /** From millicores, kbit/s, thousandths of a named resource, queries or millionths of a dollar. */
     static String amount(String resource, long amount) {
         if (BillingPeriod.of(resource) != null) {
             return "$" + number(amount / 1e6);
         }
         if (Quota.of(resource) == Quota.RUNNING) {
             return "%,d %s".formatted(amount, amount == 1 ? "query" : "queries");
+        }
+        String named = NamedResources.nameIn(resource);
+        if (named != null) {
+            return number(amount / 1e3) + " " + named;
         }
         boolean bandwidth = resource.contains(">") || resource.startsWith("bandwidth:");
         return bandwidth ? number(amount / 1e6) + " Gbit/s" : number(amount / 1e3) + " cores";

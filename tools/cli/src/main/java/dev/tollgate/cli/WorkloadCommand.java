@@ -1,6 +1,7 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.analysis.querylog.CatalogFile;
+import dev.tollgate.analysis.workload.MemoryNeeds;
 import dev.tollgate.analysis.workload.Partitions;
 import dev.tollgate.analysis.workload.Shapes;
 import dev.tollgate.analysis.workload.Workload;
@@ -8,10 +9,12 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
+import dev.tollgate.model.TraceLine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.concurrent.Callable;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -65,6 +68,11 @@ final class WorkloadCommand implements Callable<Integer> {
     @Nullable
     Double recentPercent;
 
+    @Option(
+            names = "--memory",
+            description = "Gives sites memory_gb. Half the queries need mostly that, and half mostly cores.")
+    boolean memory;
+
     @Override
     public Integer call() throws IOException {
         Workload workload = onEstate(Workload.of(shape, seed)).withMaxWaitS(maxWaitS);
@@ -73,7 +81,12 @@ final class WorkloadCommand implements Callable<Integer> {
         workload = load == null ? workload : workload.withLoad(load);
         System.out.printf("Writing %s (%s)...%n", shape, workload.shape().about());
         Partitions partitions = recentPercent == null ? null : new Partitions(recentPercent, seed);
-        long queries = partitions == null ? workload.write(folder) : workload.write(folder, partitions::withDays);
+        UnaryOperator<TraceLine> days = partitions == null ? line -> line : partitions::withDays;
+        MemoryNeeds needs = new MemoryNeeds(seed);
+        long queries = memory
+                ? workload.on(MemoryNeeds.addTo(workload.topology()))
+                        .write(folder, line -> needs.addTo(days.apply(line)))
+                : workload.write(folder, days);
         if (partitions != null && queries > 0) {
             CatalogFile.write(folder.resolve("catalog.json"), new Catalog(partitions.tables()));
         }

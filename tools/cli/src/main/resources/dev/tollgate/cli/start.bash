@@ -59,7 +59,7 @@ _tollgate_removals=()
 _tollgate_repairs=(${3:+"SHELLOPTS=$3"})
 if [ -r /proc/self/environ ]; then _tollgate_find_repairs; fi
 _tollgate_read <"$_tollgate_folder/variables" || exit
-unset TOLLGATE_PLACEMENT
+unset TOLLGATE_PLACEMENT TOLLGATE_MEMORY_GB
 export "${_tollgate_words[@]}" TOLLGATE_PLACEMENT_FILE="$_tollgate_folder/placement.json" TOLLGATE_DOWN_FILE="$_tollgate_folder/down.txt"
 export TOLLGATE_SPEED_FILE="$_tollgate_folder/speed.json"
 

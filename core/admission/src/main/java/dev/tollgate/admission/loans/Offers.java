@@ -182,7 +182,7 @@ final class Offers {
     private void offer(LentLoan loan, ResourceState resource, ToldLines table, long usedByAll, long unpromised) {
         long usedByOthers = Math.max(0, usedByAll - loan.use(resource) - yieldedTo(loan, resource));
         boolean concerned = isConcerned(loan, resource);
-        boolean isSite = resource.resource().kind() == Resource.Kind.COMPUTE;
+        boolean isSite = resource.resource().isOnServers();
         int line = resource.line;
         table.set(line, LENT, states.ledger().loans().lent(resource.index, loan.peer.cell));
         // Past half, even a quote or a first query should know. Below it, a query that does not fit finds out by

@@ -34,8 +34,8 @@ public final class FreeCapacities {
 
     private static long builtCapacity(Estate estate, int index) {
         Resource resource = estate.resource(index);
-        boolean atSite = resource.kind() == Resource.Kind.COMPUTE || resource.kind() == Resource.Kind.NAMED;
-        Site site = atSite ? estate.site(resource.from()) : null;
+
+        Site site = resource.isOnServers() ? estate.site(resource.from()) : null;
         if (site == null || site.state() != Site.State.DRAINING || !estate.isOpen(index)) {
             return resource.capacity();
         }

@@ -2,6 +2,8 @@ package dev.tollgate.benchmarks.planner;
 
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.TraceLine;
 import dev.tollgate.placement.Planner;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.placement.Pricing;
@@ -19,9 +21,14 @@ final class Tap {
 
     /** Replays the workload in one cell. */
     static void replay(Workload workload, String policy, BiFunction<Estate, Planner, Planner> wrap) {
+        replay(workload.topology(), workload, policy, wrap);
+    }
+
+    static void replay(
+            Topology topology, Iterable<TraceLine> trace, String policy, BiFunction<Estate, Planner, Planner> wrap) {
         Policy tapped = (estate, cell) ->
                 tapped(Policies.named(policy).start(estate, cell), planner -> wrap.apply(estate, planner));
-        Replay.run(workload.topology(), workload, ReplayOptions.of(tapped).withCells(1), ReplayObserver.NONE);
+        Replay.run(topology, trace, ReplayOptions.of(tapped).withCells(1), ReplayObserver.NONE);
     }
 
     static Pricing tapped(Pricing pricing, UnaryOperator<Planner> wrap) {

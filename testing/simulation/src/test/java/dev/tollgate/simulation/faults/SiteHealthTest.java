@@ -10,6 +10,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.testing.KnownBug;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** What is admitted to a site that loses workers, and what its holders are told. */
@@ -27,6 +28,29 @@ class SiteHealthTest {
         regions.stage.submit(regions.pinned(AP, "na1", 16));
         regions.stage.runFor(5);
         assertThat(regions.stage.reserved("na1")).isEqualTo(156_000);
+    }
+
+    @Test
+    void lostWorkersTakeTheirShareOfMemoryFromBorrowersToo() {
+        regions.edit(site -> site.withResources(Map.of("memory_gb", 320.0)), links -> links);
+        regions.fits(withMemory(EU, 1));
+        regions.fits(withMemory(AP, 1));
+        regions.admit(withMemory(NA, 140).withLeaseS(60));
+        regions.stage.runFor(3);
+        regions.stage.world.setHealthyMillicores(regions.estate().siteIndex("na1"), 160_000);
+        regions.stage.submit(withMemory(EU, 16));
+        regions.stage.submit(withMemory(AP, 16));
+        regions.stage.runFor(5);
+        int memory = regions.estate().resourceIndex("na1/memory_gb");
+        assertThat(regions.stage.world.groups().stream()
+                        .mapToLong(group -> group.books().reserved(memory))
+                        .sum())
+                .isEqualTo(156_000);
+    }
+
+    private Query withMemory(int cell, double gb) {
+        Query query = regions.pinned(cell, "na1", 1);
+        return query.withInputs(List.of(query.inputs().get(0).withResources(Map.of("memory_gb", gb))));
     }
 
     @Test

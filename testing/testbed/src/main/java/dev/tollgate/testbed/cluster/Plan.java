@@ -147,7 +147,8 @@ record Plan(
                 Stream.concat(inForce.sites().stream(), sites).toList(),
                 Stream.concat(inForce.links().stream(), links).toList(),
                 inForce.tenants(),
-                inForce.admissionUsd());
+                inForce.admissionUsd(),
+                inForce.wholeResources());
     }
 
     Plan fencing(String cell) {

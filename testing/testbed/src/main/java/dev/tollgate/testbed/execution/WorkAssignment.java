@@ -1,6 +1,7 @@
 package dev.tollgate.testbed.execution;
 
 import dev.tollgate.model.Input;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.worker.Job;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A placement, dealt out to workers. A part that no one worker has room for is shared among its site's workers.
- * So is a large part that may run on spare, since a site's spare lies with all of its workers.
+ * So is a large part that may run on spare, since a site's spare lies with all of its workers, and any part
+ * that holds memory.
  */
 final class WorkAssignment {
     /** A part is large if it needs more than this share of its site. */
@@ -56,9 +58,9 @@ final class WorkAssignment {
     void deal(Placement.Part part) {
         Input input = line.query().inputs().get(part.input());
         long millicores = (long) (part.share() * input.cores() * 1000);
-        if (millicores == 0) {
+        if (millicores == 0 && memoryMbOf(part) == 0) {
             assign(part, pool.anyAt(part.site()), 0, 1);
-        } else if (floor == 1) {
+        } else if (floor == 1 && memoryMbOf(part) == 0) {
             pack(part, millicores);
         } else {
             spread(part, millicores);
@@ -97,7 +99,7 @@ final class WorkAssignment {
     private void spread(Placement.Part part, long millicores) {
         List<WorkerConnection> workers = pool.withCoresAt(part.site());
         long site = workers.stream().mapToLong(WorkerConnection::millicores).sum();
-        if (millicores <= LARGE * site) {
+        if (millicores <= LARGE * site && memoryMbOf(part) == 0) {
             assign(part, WorkerPool.anyOf(workers), millicores, 1);
             return;
         }
@@ -112,8 +114,14 @@ final class WorkAssignment {
         double share = part.share() * fraction;
         Job.Stream read = read(part.route(), worker, bytes(share * input.gb()));
         Job.Stream output = output(part.resultRoute(), worker, bytes(share * input.outputGb()));
-        dutiesOf(worker).tasks.add(new Job.Task(millicores, read, output));
+        dutiesOf(worker).tasks.add(new Job.Task(millicores, read, output, (long) (fraction * memoryMbOf(part))));
         worker.bookedMillicores += booked(millicores);
+    }
+
+    private double memoryMbOf(Placement.Part part) {
+        return 1e3
+                * part.share()
+                * line.query().inputs().get(part.input()).resources().getOrDefault(NamedResources.MEMORY_GB, 0.0);
     }
 
     private long booked(long millicores) {

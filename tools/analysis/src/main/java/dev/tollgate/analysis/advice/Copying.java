@@ -93,7 +93,8 @@ public final class Copying {
                 input.splittable(),
                 input.group(),
                 allowed,
-                input.days());
+                input.days(),
+                input.resources());
     }
 
     /** Edits each input that reads a named table, given that name. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A query log with one row for each query. */
@@ -31,12 +32,14 @@ final class CsvLog {
             Column.of("bytes", "bytes_scanned", "input_bytes", "physical_input_bytes", "total_bytes_processed");
     private static final Column OUTPUT = Column.of("output_gb");
     private static final Column OUTPUT_BYTES = Column.of("output_bytes", "bytes_written_to_result");
+    private static final Column MEMORY = Column.of("memory_gb", "peak_memory_gb");
+    private static final Column MEMORY_BYTES = Column.of("memory_bytes", "peak_memory_bytes", "peak_user_memory_bytes");
     private static final Column TENANT = Column.of("tenant", "team");
     private static final Column USER = Column.of("user", "user_name", "user_email");
     private static final Column SITE = Column.of("site", "result_site");
     private static final Column VALUE = Column.of("value");
     private static final List<Column> NUMBERS =
-            List.of(DURATION, DURATION_MS, CPU, CPU_MS, GB, BYTES, OUTPUT, OUTPUT_BYTES, VALUE);
+            List.of(DURATION, DURATION_MS, CPU, CPU_MS, GB, BYTES, OUTPUT, OUTPUT_BYTES, MEMORY, MEMORY_BYTES, VALUE);
 
     /** Slurm lists a job's steps too, and counts their time in the job's. */
     private static final Pattern STEP = Pattern.compile("(\\d+([_+]\\d+)?)\\.(batch|extern|interactive|\\d+)");
@@ -79,7 +82,10 @@ final class CsvLog {
                         List.of(DURATION, DURATION_MS, END),
                         List.of(CPU, CPU_MS),
                         List.of(TABLES)),
-                List.of(ID, DAYS, GB, BYTES, OUTPUT, OUTPUT_BYTES, TENANT, USER, SITE, VALUE));
+                Stream.concat(
+                                Stream.of(ID, DAYS, GB, BYTES, OUTPUT, OUTPUT_BYTES, TENANT, USER, SITE, VALUE),
+                                trace.takesMemory() ? Stream.of(MEMORY, MEMORY_BYTES) : Stream.empty())
+                        .toList());
         if (!sheet.unused().isEmpty()) {
             trace.note("Columns of " + file + " that are not used: " + String.join(", ", sheet.unused()));
         }
@@ -119,7 +125,7 @@ final class CsvLog {
         List<String> tables = sheet.list(row, TABLES);
         Instant created = instant(row, sheet.has(START) && text(row, CREATED) == null ? START : CREATED);
         if (tables.isEmpty()) {
-            return new LoggedQuery("", created, 0, 0, List.of(), null, 0, null, null, null, 1);
+            return new LoggedQuery("", created, 0, 0, List.of(), null, 0, null, null, null, 1, null);
         }
         Instant start = sheet.has(START) ? instant(row, START) : created;
         Integer days = days(row);
@@ -138,7 +144,8 @@ final class CsvLog {
                 text(row, TENANT),
                 text(row, USER),
                 text(row, SITE),
-                requireNonNullElse(number(row, VALUE), 1.0));
+                requireNonNullElse(number(row, VALUE), 1.0),
+                gb(row, MEMORY, MEMORY_BYTES));
     }
 
     private Instant instant(Row row, Column column) {

@@ -157,7 +157,8 @@ public final class HistoryImport implements Closeable {
                                 input.splittable(),
                                 input.group(),
                                 input.allowedSites(),
-                                input.days()))
+                                input.days(),
+                                input.resources()))
                         .toList());
     }
 

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gb what it read in all, for a log that does not say so by table
  * @param site where it was submitted and its output went
+ * @param memoryGb the most that it held at once, on all its machines together
  */
 record LoggedQuery(
         String id,
@@ -21,7 +22,8 @@ record LoggedQuery(
         @Nullable String tenant,
         @Nullable String user,
         @Nullable String site,
-        double value) {
+        double value,
+        @Nullable Double memoryGb) {
     /**
      * One read. It is of several tables if the engine left their join to a database.
      *

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Query;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -67,6 +68,16 @@ public record QueryMaker(
                 .maxWaitS(maxWaitS)
                 .singleSite(singleSite)
                 .build();
+    }
+
+    /** Shares the memory among the inputs as their cores are. */
+    static Query withMemory(Query query, double gb) {
+        double cores = query.cores();
+        return query.withInputs(query.inputs().stream()
+                .map(input -> input.withResources(Map.of(
+                        NamedResources.MEMORY_GB,
+                        gb * (cores == 0 ? 1.0 / query.inputs().size() : input.cores() / cores))))
+                .toList());
     }
 
     /** By table. The catalog gives the sizes that the log lacks. */

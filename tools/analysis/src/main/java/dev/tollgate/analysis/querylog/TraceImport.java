@@ -5,6 +5,7 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Query;
 import java.io.Closeable;
 import java.io.IOException;
@@ -134,6 +135,11 @@ public final class TraceImport implements Closeable {
         byTime.close();
     }
 
+    /** Any other estate would refuse the trace. */
+    boolean takesMemory() {
+        return estate != null && estate.namedResources().contains(NamedResources.MEMORY_GB);
+    }
+
     void note(String text) {
         listener.note(text);
     }
@@ -151,8 +157,12 @@ public final class TraceImport implements Closeable {
                 leaveOut(logged == null ? "not a completed query" : "read no table");
                 return;
             }
+            if (logged.memoryGb() != null && takesMemory()) {
+                query = QueryMaker.withMemory(query, logged.memoryGb());
+            }
             if (estate != null) {
                 estate.checkSites(query);
+                estate.checkResources(query);
             }
             noteDefaults(logged);
             resultsLeftOut += query.resultSite() == null && logged.outputGb() > 0 ? 1 : 0;

@@ -134,7 +134,10 @@ final class TrinoLog {
                 null,
                 event.at("/context/user").textValue(),
                 null,
-                1);
+                1,
+                event.at("/statistics/peakUserMemoryBytes").isNumber()
+                        ? event.at("/statistics/peakUserMemoryBytes").asDouble() / 1e9
+                        : null);
     }
 
     static double gb(JsonNode node, String field) {

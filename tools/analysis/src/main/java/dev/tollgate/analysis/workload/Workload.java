@@ -59,7 +59,8 @@ public record Workload(
                         input.splittable(),
                         input.group(),
                         input.allowedSites(),
-                        input.days()))
+                        input.days(),
+                        input.resources()))
                 .toList());
     }
 

@@ -106,7 +106,7 @@ function runTitle(run) {
 }
 
 function showAnswer() {
-  const sites = subject.tracks.filter((track) => !track.link).length;
+  const sites = subject.tracks.filter((track) => !track.link && !track.name.includes("/")).length;
   const span = clock(periods, periods.span_s);
   for (const word of document.querySelectorAll(".refused")) word.textContent = REFUSED;
   byId("refusals").textContent = REFUSALS;

@@ -47,7 +47,7 @@ function running(values) {
 
 /** In percent of all the sites' cores, or of all the links. @type {(run: Run, link: boolean) => number[]} */
 function overallFills(run, link) {
-  const tracks = run.tracks.filter((track) => track.link === link);
+  const tracks = run.tracks.filter((track) => track.link === link && !track.name.includes("/"));
   const capacity = sum(tracks.map((track) => track.capacity)) || 1;
   return run.periods.map(
     (_, period) => (100 * sum(tracks.map((track) => track.capacity * track.fills[period]))) / capacity,
@@ -114,7 +114,7 @@ function showEnlargements() {
   const shown = [...named, ...priced.filter((one) => !among(named, one))].slice(0, MOST_ROWS);
   const rows = shown.map((one) => {
     const amount = KINDS[one.kind][1];
-    const plotted = one.kind === "SITE" || one.kind === "LINK" ? subject.tracks : [];
+    const plotted = ["SITE", "LINK", "RESOURCE"].includes(one.kind) ? subject.tracks : [];
     const tracks = plotted.filter((track) => sorted(track.name.replace(">", "<>")) === sorted(one.name));
     const refused = among(subject.obstacles, one)?.refused ?? 0;
     return [

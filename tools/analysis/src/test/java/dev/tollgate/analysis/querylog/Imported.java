@@ -2,6 +2,7 @@ package dev.tollgate.analysis.querylog;
 
 import dev.tollgate.formats.TraceReader;
 import dev.tollgate.model.Catalog;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.TraceLine;
 import java.io.IOException;
@@ -21,10 +22,15 @@ record Imported(List<TraceLine> trace, List<String> faults, List<String> notes, 
     }
 
     static Imported of(Path log, Spelling spelling, Catalog catalog, TeamsFile teams, Path folder) throws IOException {
+        return of(log, spelling, catalog, teams, null, folder);
+    }
+
+    static Imported of(Path log, Spelling spelling, Catalog catalog, TeamsFile teams, Estate estate, Path folder)
+            throws IOException {
         Imported result = new Imported(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new TreeMap<>());
         Path trace = folder.resolve("imported.jsonl");
         try (TraceImport all =
-                        new TraceImport(new QueryMaker(catalog, teams, "fra", true, 0), null, result, folder, 4000);
+                        new TraceImport(new QueryMaker(catalog, teams, "fra", true, 0), estate, result, folder, 4000);
                 OutputStream out = Files.newOutputStream(trace)) {
             all.read(log, spelling);
             all.finish();
