@@ -28,9 +28,10 @@ LONGEST_WAIT_S = 240
 
 # It builds a table, and holds its 0.37 GB until it is told to end.
 JOB = """echo "$TOLLGATE_SITES" > "$1.site"
+echo "touch $1.loaded; until [ -e $1.end ]; do sleep 0.2; done" > "$1.hold"
 "${DUCKDB:-duckdb}" -c "SET threads = 1; SET memory_limit = '0.42GB'; SET temp_directory = '$1.spill';
   CREATE TABLE t AS SELECT hash(i) AS a, hash(-i) AS b FROM range(20000000) r(i); SELECT count(*), max(a) FROM t" \\
-  -c ".system touch $1.loaded; while [ ! -e $1.end ]; do sleep 0.2; done" > /dev/null &
+  -c ".system sh $1.hold" > /dev/null &
 echo $! > "$1.new"; mv "$1.new" "$1.pid"; wait $!"""
 
 

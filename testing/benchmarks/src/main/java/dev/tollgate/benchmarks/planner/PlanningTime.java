@@ -1,8 +1,6 @@
 package dev.tollgate.benchmarks.planner;
 
 import dev.tollgate.analysis.workload.Workload;
-import dev.tollgate.model.Topology;
-import dev.tollgate.model.TraceLine;
 import dev.tollgate.placement.Verdict;
 import dev.tollgate.pricing.Policies;
 import java.util.List;
@@ -11,7 +9,6 @@ import java.util.stream.LongStream;
 /**
  * Times each plan of the default policy inside a whole replay, with the leader's own room and cold caches. The arguments
  * are a seed, and then workloads, such as {@code day}, or {@code wide:300} for five minutes on that many sites.
- * With {@code day+0.1} it has {@link ThreeResources}, and that share of the queries needs GPUs.
  */
 public final class PlanningTime {
     private PlanningTime() {}
@@ -21,9 +18,9 @@ public final class PlanningTime {
         long seed = Long.parseLong(arguments[0]);
         List<String> names = List.of(arguments).subList(1, arguments.length);
         // The first replay only warms the compiler.
-        nanos(names.get(0), seed);
+        nanos(workload(names.get(0), seed));
         for (String name : names) {
-            long[] nanos = nanos(name, seed);
+            long[] nanos = nanos(workload(name, seed));
             System.out.printf(
                     "| %s | %d | %.1f | %.1f | %.0f | %.0f |%n",
                     name,
@@ -35,7 +32,7 @@ public final class PlanningTime {
         }
     }
 
-    private static Workload workload(String name, long seed) {
+    static Workload workload(String name, long seed) {
         String[] parts = name.split(":", 2);
         Workload usual = Workload.of(parts[0], seed);
         return parts.length == 1
@@ -43,20 +40,9 @@ public final class PlanningTime {
                 : usual.onSites(Integer.parseInt(parts[1])).withSeconds(300);
     }
 
-    private static long[] nanos(String name, long seed) {
-        String[] parts = name.split("\\+", 2);
-        Workload workload = workload(parts[0], seed);
-        if (parts.length == 1) {
-            return nanos(workload.topology(), workload);
-        }
-        return nanos(
-                ThreeResources.addTo(workload.topology()),
-                ThreeResources.addTo(workload, Double.parseDouble(parts[1]), seed));
-    }
-
-    private static long[] nanos(Topology topology, Iterable<TraceLine> trace) {
+    private static long[] nanos(Workload workload) {
         LongStream.Builder nanos = LongStream.builder();
-        Tap.replay(topology, trace, Policies.DEFAULT, (estate, planner) -> (query, value, room) -> {
+        Tap.replay(workload, Policies.DEFAULT, (estate, planner) -> (query, value, room) -> {
             long start = CpuTime.nanos();
             Verdict verdict = planner.plan(query, value, room);
             nanos.add(CpuTime.nanos() - start);
