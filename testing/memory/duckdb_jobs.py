@@ -57,7 +57,9 @@ class Trial:
         resources = {} if os.environ.get("CONTROL") else {"memory_gb": JOB_GB}
         inputs = [{"sites": [at], "gb": 0, "cores": cores, "resources": resources}]
         query = {"id": f"{name}@{home}", "duration_s": 60, "lease_s": 15, "max_wait_s": 600, "value": 1000}
-        (self.folder / f"{name}.json").write_text(json.dumps(query | {"compute_sites": [at], "inputs": inputs} | fields))
+        (self.folder / f"{name}.json").write_text(
+            json.dumps(query | {"compute_sites": [at], "inputs": inputs} | fields)
+        )
         words = [TOLLGATE, "run", "--dir", str(self.cluster), f"{name}.json", "--", "sh", "-c", JOB, "job", name]
         self.runs[name] = subprocess.Popen(words, cwd=self.folder)
 
