@@ -98,7 +98,9 @@ def test_a_command_is_told_its_memory_and_its_forks_count_once(run: Run) -> None
     job = "import os, time; held = b'x' * 150_000_000; os.fork(); os.fork(); time.sleep(2)"
     assert run.output("sh", "-c", f'echo $TOLLGATE_MEMORY_GB; {sys.executable} -c "{job}"') == b"0.25\n"
     record = run.client.get(run.query["id"])
-    assert record and record.placement and record.placement.resources == {"fra": {"memory_gb": 0.25}}
+    assert record
+    assert record.placement
+    assert record.placement.resources == {"fra": {"memory_gb": 0.25}}
 
 
 def test_a_command_that_passes_its_memory_is_killed(run: Run) -> None:
