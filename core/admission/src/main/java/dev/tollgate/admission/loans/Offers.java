@@ -7,7 +7,6 @@ import dev.tollgate.admission.state.Receipts;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.ledger.LoanRule;
-import dev.tollgate.model.Resource;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -155,7 +154,7 @@ final class Offers {
         long band = (long) ((double) resource.free() * Math.min(WIDEST_BAND, BAND_PER_BORROWER * loans.size()));
         long before = use.told(line);
         boolean changed = use.follow(line, ownUse(resource) + resource.usedByOthers(), mayBeLoose ? band : 0);
-        if (resource.resource().kind() == Resource.Kind.COMPUTE) {
+        if (resource.resource().isOnServers()) {
             long spareBand = DeadBand.suits(resource, states) ? resource.spare() / SPARE_BAND_PARTS : 0;
             changed |= spare.follow(line, resource.spare(), spareBand);
         }
