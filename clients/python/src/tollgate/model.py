@@ -168,6 +168,12 @@ class Record:
         return float(self.json.get("lease", {}).get("resumed", {}).get("wait_s", 0))
 
     @property
+    def preempted_at(self) -> str | None:
+        """The site, link or budget whose loss stopped the query, if the cluster has stopped it."""
+        at: str | None = self.json.get("lease", {}).get("preempted", {}).get("at")
+        return at
+
+    @property
     def down(self) -> list[str]:
         """The placement's sites and links that have stopped answering."""
         return list(self.json.get("lease", {}).get("down", []))

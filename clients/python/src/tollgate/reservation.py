@@ -313,17 +313,23 @@ class Reservation:
             if not isinstance(answer, Grant):
                 self._renewed(answer, 0)
             elif query_id == self.id:
-                self._throttle.accept(answer.speed, answer.until)
                 if self.placement.rigid:
                     self._run_or_stop(answer)
+                else:
+                    self._throttle.accept(answer.speed, answer.until)
                 self._changed.notify_all()
 
     def _run_or_stop(self, grant: Grant) -> None:
-        """Rigid work cannot pause, so it is over at its first gap, even if a later answer would let it run."""
+        """Rigid work cannot pause, so it is over at its first gap, even if a later answer would let it run.
+
+        A 0 with no reason is from a node that has not seen it start, and takes no earlier answer back.
+        """
+        if grant.speed.speed == 1 or grant.why_stopped or not self._started:
+            self._throttle.accept(grant.speed, grant.until)
         self._lose_if_late()
         if grant.speed.speed < 1:
-            if self._started or grant.why_stopped:
-                self._preempt(grant.why_stopped or UNCONFIRMED)
+            if grant.why_stopped:
+                self._preempt(grant.why_stopped)
         elif grant.until > _clock.now():
             self._started = True
             self._promise.granted_until = grant.until

@@ -74,7 +74,7 @@ function showIdle(resources, strandedLoans) {
 function outlook(loans) {
   const kept = loans.filter(({ amount, returns }) => !returns || amount > returns.lapsing + returns.leased);
   const names = kept.map((loan) => loan.borrower).join(", ");
-  if (kept.length > 0 && /^usd-(day|month):/.test(kept[0].resource))
+  if (kept.length > 0 && /^(usd|core-hours)-(day|month):/.test(kept[0].resource))
     return `all back with ${names} or, after a fence, when its period is over`;
   if (kept.length > 1) return `all back once ${names} return or are fenced`;
   if (kept.length === 1) return `all back once ${names} returns or is fenced`;

@@ -12,6 +12,7 @@ const QUOTAS = [
   ["max_gbps", "bandwidth", ""],
   ["max_running", "running", ""],
   ["max_daily_usd", "usd-day", " today"],
+  ["max_daily_core_hours", "core-hours-day", " today"],
   ["max_monthly_usd", "usd-month", " this month"],
 ];
 const SETTINGS = [

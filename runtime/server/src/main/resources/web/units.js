@@ -48,6 +48,7 @@ export const namedIn = (name) => name.match(isQuota(name) ? /^resources\.([^:]+)
 export const amount = (name, value) => {
   if (/^usd-(day|month):/.test(name)) return dollars(value / 1e6);
   if (namedIn(name)) return `${number(value / 1e3)} ${namedIn(name)}`;
+  if (name.startsWith("core-hours-day:")) return `${number(value / 3.6e6)} core-hours`;
   if (name.startsWith("running:")) return `${count(value)} ${value === 1 ? "query" : "queries"}`;
   return isLink(name) || name.startsWith("bandwidth:")
     ? `${number(value / 1e6)} Gbit/s`

@@ -110,7 +110,10 @@ final class SpeedKeeper {
         }
     }
 
-    /** Rigid work cannot pause, so it is over at its first gap, even if a later answer would let it run. */
+    /**
+     * Rigid work cannot pause, so it is over at its first gap, even if a later answer would let it run. A 0 with no
+     * reason is from a node that has not seen it start, and takes no earlier answer back.
+     */
     private void runOrStop(Reservation reservation, Speed speed, long askedUs) {
         if (!reservation.mayRun()) {
             reservation.loseAsLate();
@@ -121,8 +124,6 @@ final class SpeedKeeper {
             }
         } else if (speed.stop() != null) {
             reservation.preempt(speed.stop().message());
-        } else if (!starting.containsKey(reservation)) {
-            reservation.preempt(Reservation.UNCONFIRMED);
         }
     }
 

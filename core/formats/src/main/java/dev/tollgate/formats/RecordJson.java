@@ -43,6 +43,8 @@ final class RecordJson {
     private static final byte[] HOLDER = literal(",'resumed':{'holder':");
     private static final byte[] WAIT = literal(",'wait_s':");
     private static final byte[] LINE = literal(",'line':{'first':");
+    private static final byte[] PREEMPTED = literal(",'preempted':{'reason':");
+    private static final byte[] PREEMPTED_AT = literal(",'at':");
     private static final byte[] BILLED = literal(",'billed_usd':");
     private static final byte[] REPLACEMENTS = literal(",'replacements':");
     private static final byte[] SITES = literal(",'sites':");
@@ -155,6 +157,14 @@ final class RecordJson {
         }
         if (lease.claimedUsd() != null) {
             out.raw(CLAIMED).number(lease.claimedUsd());
+        }
+        Lease.Preempted preempted = lease.preempted();
+        if (preempted != null) {
+            out.raw(PREEMPTED)
+                    .text(preempted.reason())
+                    .raw(PREEMPTED_AT)
+                    .text(preempted.at())
+                    .raw('}');
         }
         out.raw('}');
     }

@@ -10,6 +10,7 @@ import java.util.List;
  * @param released the admissions that ended in this batch, by expiry too
  * @param replaced the leases that ended in this batch and still keep their room; for an opening, all that do
  * @param vacated the IDs of the replaced leases that have given their room up
+ * @param stops the queries that were stopped in this batch; for an opening, all that the ledger keeps
  */
 public record Applied(
         long epoch,
@@ -20,4 +21,6 @@ public record Applied(
         List<Snapshot.ReplacedLease> replaced,
         List<String> vacated,
         LedgerView books,
-        PriceNotes notes) {}
+        PriceNotes notes,
+        List<SpareBook.Stop> stops,
+        CoreHourTabs.Debts debts) {}

@@ -126,6 +126,10 @@ final class Digests {
             return of(6, report.id().hashCode());
         } else if (event instanceof Event.Claim claim) {
             return of(17, claim.id().hashCode(), claim.site().hashCode());
+        } else if (event instanceof Event.Spare spare) {
+            return of(18, spare.id().hashCode(), spare.site().hashCode(), Double.hashCode(spare.coreS()));
+        } else if (event instanceof Event.Preempt preempt) {
+            return of(19, preempt.id().hashCode(), preempt.at().hashCode());
         } else if (event instanceof Event.Loan loan) {
             return of(4, loan.resource().hashCode(), loan.borrower().hashCode(), loan.lent(), loan.returned());
         }

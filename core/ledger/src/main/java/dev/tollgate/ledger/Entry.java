@@ -9,6 +9,7 @@ import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Problem;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.SpareNote;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Complete.class, name = "complete"),
     @JsonSubTypes.Type(value = Entry.Cancel.class, name = "cancel"),
     @JsonSubTypes.Type(value = Entry.ClaimAllowance.class, name = "claim_allowance"),
+    @JsonSubTypes.Type(value = Entry.NoteSpare.class, name = "note_spare"),
+    @JsonSubTypes.Type(value = Entry.CountCoreHours.class, name = "count_core_hours"),
     @JsonSubTypes.Type(value = Entry.Tick.class, name = "tick"),
     @JsonSubTypes.Type(value = Entry.Barrier.class, name = "barrier"),
     @JsonSubTypes.Type(value = Entry.Problems.class, name = "problems"),
@@ -116,6 +119,17 @@ public sealed interface Entry {
 
     /** Bills a site's margin, and gives its allowance to one run of its relay. A site's first claim wins. */
     record ClaimAllowance(String id, Transfer.Claim claim) implements Entry {}
+
+    /** One run of a node numbers what it tells this cell, so that a repeat counts once. */
+    record NoteSpare(long run, long number, List<SpareNote> notes) implements Entry {}
+
+    /**
+     * Charges the queries that have run past their plans, and pays what tenants owe.
+     *
+     * @param paid out of the budgets of core-hours that the cell holds
+     * @param spent the budgets that no cell has any more of. Queries that run on them past their plans are renewed no more.
+     */
+    record CountCoreHours(Claims paid, List<Integer> spent) implements Entry {}
 
     /** Moves lease time on, by at most {@link Ledger#MAX_TICK_MS}. */
     record Tick(long elapsedMs) implements Entry {}

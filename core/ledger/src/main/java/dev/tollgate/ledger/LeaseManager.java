@@ -14,6 +14,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,8 @@ final class LeaseManager {
     private List<Snapshot.HeldLease> changed = new ArrayList<>();
     private List<Snapshot.ReplacedLease> newlyReplaced = new ArrayList<>();
 
+    private Consumer<String> onRelease = id -> {};
+
     LeaseManager(Snapshot snapshot, History history, EventWriter events, Accounts accounts) {
         this.history = history;
         this.events = events;
@@ -58,6 +61,10 @@ final class LeaseManager {
         handlers.on(Entry.Complete.class, this::complete);
         handlers.on(Entry.Pin.class, pin -> pin(pin.id(), pin.untilMs()));
         handlers.on(Entry.Tick.class, tick -> tick(tick.elapsedMs()));
+    }
+
+    void onRelease(Consumer<String> listener) {
+        onRelease = listener;
     }
 
     Leases leases() {
@@ -391,6 +398,7 @@ final class LeaseManager {
         replaced.ended(held.id);
         events.write((seq, time) -> new Event.Release(seq, time, held.id, cause, actual));
         accounts.release(held.claims);
+        onRelease.accept(held.id);
         Decided ended = new Decided(admitted.query(), admitted.decision(), cause);
         released.add(ended);
         return ended;

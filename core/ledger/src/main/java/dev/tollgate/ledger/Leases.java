@@ -17,7 +17,7 @@ final class Leases {
         final String id;
         final Claims claims;
         private final long lengthMs;
-        private final @Nullable Long runLimitMs;
+        private @Nullable Long runLimitMs;
         private long deadlineMs;
         /** Its part of the sum. */
         private long digest;
@@ -147,6 +147,14 @@ final class Leases {
     void renew(Held held) {
         unschedule(held);
         schedule(held, fullDeadline(held));
+    }
+
+    /** False if it was to end by then anyway. */
+    boolean letRunOut(Held held) {
+        long limitMs = fullDeadline(held);
+        boolean sooner = held.runLimitMs == null || limitMs < held.runLimitMs;
+        held.runLimitMs = limitMs;
+        return sooner;
     }
 
     void pin(Held held, long untilMs) {

@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Capability;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Tenant;
@@ -26,6 +28,8 @@ final class QueryManager {
     private final Leases leases;
     private final StandingShares shares;
     private final ReplacedLeases replaced;
+    private final SpareBook spare;
+    private final CoreHourTabs coreHours;
 
     QueryManager(
             Snapshot.QuerySection stored,
@@ -41,6 +45,9 @@ final class QueryManager {
         leases = leaseManager.leases();
         shares = leaseManager.shares();
         replaced = leaseManager.replaced();
+        spare = new SpareBook(stored.spare(), events);
+        coreHours = new CoreHourTabs(stored.coreHours(), accounts, spending, leases, this::letRunOut);
+        leaseManager.onRelease(coreHours::close);
     }
 
     void register(Handlers handlers) {
@@ -48,6 +55,10 @@ final class QueryManager {
         handlers.on(Entry.Reject.class, reject -> reject(reject.query(), reject.decision()));
         handlers.on(Entry.Cancel.class, this::cancel);
         handlers.on(Entry.ClaimAllowance.class, entry -> claim(entry.id(), entry.claim()));
+        handlers.on(
+                Entry.NoteSpare.class,
+                entry -> spare.note(entry, note -> coreHours.chargeSpare(note.id(), note.tenant(), note.millicoreS())));
+        handlers.on(Entry.CountCoreHours.class, count -> coreHours.count(count, events.timeMs()));
         handlers.always(Entry.DateProven.class, proven -> spending.prove(proven.date()));
         handlers.always(Entry.DayBegun.class, begun -> spending.begunEverywhere(begun.day()));
     }
@@ -57,7 +68,17 @@ final class QueryManager {
                 spending.stored(),
                 accounts.dateMs(),
                 accounts.provenDate(),
-                leaseManager.awaitedReports().stored());
+                leaseManager.awaitedReports().stored(),
+                spare.stored(),
+                coreHours.stored());
+    }
+
+    SpareBook spare() {
+        return spare;
+    }
+
+    CoreHourTabs coreHours() {
+        return coreHours;
     }
 
     /** Follows the date of a batch. */
@@ -96,7 +117,9 @@ final class QueryManager {
                                 : old.transfer.mostCreditAt(leases.clockMs(), events.timeMs()))) {
             return new Outcome.Refused("it counts on more than was paid and not spent, or than its bill");
         }
-        Claims bill = TenantClaims.ofBill(accounts.estate(), tenantOf(query), billed);
+        Claims plan = TenantClaims.ofCoreHours(accounts.estate(), tenantOf(query), CoreHours.planned(query));
+        Claims bill =
+                TenantClaims.ofBill(accounts.estate(), tenantOf(query), billed).plus(plan);
         Claims takenOver = old == null ? Claims.NONE : replaced.roomOf(old);
         claims = shrunk != null
                 ? Shrink.keptOf(shrunk.claims(), claims, accounts.estate())
@@ -109,6 +132,7 @@ final class QueryManager {
         if (obstacle != null) {
             return new Outcome.Refused(obstacle);
         }
+        coreHours.open(query, admission.placement(), plan);
         leaseManager.takeOver(old, query, claims);
         leaseManager.levelTwo().admitted(admit);
         spending.add(bill, events.timeMs());
@@ -144,6 +168,15 @@ final class QueryManager {
                 (seq, time) -> new Event.Claim(seq, time, id, now.site(), now.margin(), microUsd / 1e6, resentUsd));
         leaseManager.changed(held.stored());
         return leaseManager.found(held, false);
+    }
+
+    /** What has been promised stands, but no renewal adds to it. */
+    private void letRunOut(String id, Lease.Preempted why) {
+        Leases.Held held = leases.find(id);
+        if (held != null && leases.letRunOut(held)) {
+            leaseManager.changed(held.stored());
+            spare.stopped(id, why);
+        }
     }
 
     private Tenant tenantOf(Query query) {

@@ -80,13 +80,15 @@ public record Snapshot(
      *
      * @param dateMs that of the last batch, or 0
      * @param provenDate null until one is logged
-     * @param awaitedReports null if there are none
+     * @param awaitedReports null if there are none, like those after it
      */
     public record QuerySection(
             List<Spending.Spent> spent,
             long dateMs,
             @Nullable ProvenDate provenDate,
-            @Nullable List<Long> awaitedReports) {
+            @Nullable List<Long> awaitedReports,
+            SpareBook.@Nullable Stored spare,
+            CoreHourTabs.@Nullable Stored coreHours) {
         public QuerySection {
             spent = requireNonNullElseGet(spent, List::of);
         }
@@ -343,7 +345,7 @@ public record Snapshot(
                         fences.dateMs(),
                         custody,
                         GuaranteeRaise.knownUnder(estate, List.of())),
-                new QuerySection(List.of(), 0, null, null),
+                new QuerySection(List.of(), 0, null, null, null, null),
                 new Loans(estate).counters(),
                 0,
                 List.of(),

@@ -68,6 +68,16 @@ public final class Spending {
         }
     }
 
+    /** Takes back some of the bills that were counted in that day, unless it is over. */
+    void refund(Claims bill, long day) {
+        for (int claim = 0; claim < bill.size(); claim++) {
+            Account account = new Account(bill.resources()[claim], day);
+            long amount = Math.min(bill.amounts()[claim], bills.getOrDefault(account, 0L));
+            bills.computeIfPresent(account, (same, sum) -> sum == amount ? null : sum - amount);
+            accounts.release(Claims.of(account.resource, amount));
+        }
+    }
+
     /** Takes the date of a batch, which only the retired rule goes by. */
     void moveTo(long timeMs) {
         if (retired != null) {

@@ -1,9 +1,11 @@
 package dev.tollgate.ledger;
 
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
 import java.util.Map;
@@ -48,6 +50,23 @@ public final class TenantClaims {
     /** The planned bill, rounded up. */
     public static long microUsd(Placement placement) {
         return (long) Math.ceil(placement.usd() * 1e6);
+    }
+
+    /** All that an admission pays in advance, if it replaces no query. */
+    public static Claims ofBudgets(Estate estate, Query query, Placement placement) {
+        Tenant tenant = estate.tenants().of(query.tenant());
+        return ofBill(estate, tenant, placement).plus(ofCoreHours(estate, tenant, CoreHours.planned(query)));
+    }
+
+    /** On the budget of each of the tenant's levels that has one. */
+    public static Claims ofCoreHours(Estate estate, Tenant tenant, long millicoreS) {
+        Claims claims = Claims.NONE;
+        for (TenantLimit level : tenant.levels()) {
+            if (level.maxDailyCoreHours() != null) {
+                claims = claims.plus(claim(estate, CoreHours.budgetName(level.name()), millicoreS));
+            }
+        }
+        return claims;
     }
 
     /** The planned bill, on each budget of each of the tenant's levels. */

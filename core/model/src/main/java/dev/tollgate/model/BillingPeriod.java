@@ -16,10 +16,12 @@ public enum BillingPeriod {
         this.prefix = prefix;
     }
 
-    /** Null if the resource is not a budget. One that has moved keeps its name, behind a version and a slash. */
+    /** Null if the resource is no budget, of money or of {@link CoreHours}. One that has moved keeps its name, behind a version and a slash. */
     public static @Nullable BillingPeriod of(String resource) {
         int start = resource.startsWith("v") ? resource.indexOf('/') + 1 : 0;
-        return resource.startsWith(DAY.prefix, start) ? DAY : resource.startsWith(MONTH.prefix, start) ? MONTH : null;
+        return resource.startsWith(DAY.prefix, start) || CoreHours.isBudget(resource)
+                ? DAY
+                : resource.startsWith(MONTH.prefix, start) ? MONTH : null;
     }
 
     public String budgetName(String tenant) {

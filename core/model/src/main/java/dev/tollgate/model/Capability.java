@@ -110,6 +110,9 @@ public enum Capability {
     /** Queries may be preemptible, and then hold only spare capacity. */
     PREEMPTION(FeatureLevel.FIVE),
 
+    /** Sites tell a query's home what spare they granted it, records say why it was stopped, and tenants have core-hours. */
+    METERED_SPARE(FeatureLevel.FIVE),
+
     /** A tenant has a parent, whose limits and guarantees it shares, and a weight among its siblings. */
     NESTED_TENANTS(FeatureLevel.FIVE),
 

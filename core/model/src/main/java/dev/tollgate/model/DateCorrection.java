@@ -44,6 +44,12 @@ public record DateCorrection(long afterSeq, long lastSeq, long byMs) {
             return new Event.Claim(
                     claim.seq(), time, claim.id(), claim.site(), claim.margin(), claim.usd(), claim.resentUsd());
         }
+        if (event instanceof Event.Spare spare) {
+            return new Event.Spare(spare.seq(), time, spare.id(), spare.site(), spare.coreS());
+        }
+        if (event instanceof Event.Preempt preempt) {
+            return new Event.Preempt(preempt.seq(), time, preempt.id(), preempt.reason(), preempt.at());
+        }
         return event instanceof Event.Report report
                 ? new Event.Report(report.seq(), time, report.id(), report.actual())
                 : event;

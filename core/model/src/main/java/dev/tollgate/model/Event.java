@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Release.class, name = "release"),
     @JsonSubTypes.Type(value = Event.Report.class, name = "report"),
     @JsonSubTypes.Type(value = Event.Claim.class, name = "claim"),
+    @JsonSubTypes.Type(value = Event.Spare.class, name = "spare"),
+    @JsonSubTypes.Type(value = Event.Preempt.class, name = "preempt"),
     @JsonSubTypes.Type(value = Event.Loan.class, name = "loan"),
     @JsonSubTypes.Type(value = Event.Capacity.class, name = "capacity"),
     @JsonSubTypes.Type(value = Event.Amend.class, name = "topology"),
@@ -30,7 +32,9 @@ public sealed interface Event {
                 || this instanceof Reject
                 || this instanceof Release
                 || this instanceof Report
-                || this instanceof Claim;
+                || this instanceof Claim
+                || this instanceof Spare
+                || this instanceof Preempt;
     }
 
     /**
@@ -97,6 +101,12 @@ public sealed interface Event {
             this(seq, time, id, site, margin, usd, null);
         }
     }
+
+    /** That site has granted the query so much more above its floor. It may come after the release. */
+    record Spare(long seq, Instant time, String id, String site, double coreS) implements Event {}
+
+    /** The cluster has stopped the query, as in {@link Lease.Preempted}. It may come after the release. */
+    record Preempt(long seq, Instant time, String id, String reason, String at) implements Event {}
 
     /**
      * Both counters of one loan, as this cell knows them after a change. The cell is its owner or its borrower.

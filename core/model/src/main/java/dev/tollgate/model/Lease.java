@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param resumed null unless it is held, and has been taken over
  * @param line null unless it is held, and the query that it replaced had paid some of its bill
  * @param claimedUsd null unless it is held, and relays have claimed. Then what they have added to its bill.
+ * @param preempted null unless the cluster has stopped the query. A cell keeps it for its latest ones only.
  */
 public record Lease(
         State state,
@@ -21,7 +22,8 @@ public record Lease(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> down,
         @Nullable Resumed resumed,
         @Nullable Line line,
-        @Nullable Double claimedUsd) {
+        @Nullable Double claimedUsd,
+        @Nullable Preempted preempted) {
     /**
      * The query, and those before it that have paid toward its bill. Only relays of 0.5.0 count by it.
      *
@@ -44,6 +46,23 @@ public record Lease(
 
     public Lease {
         down = List.copyOf(requireNonNullElse(down, List.of()));
+    }
+
+    /**
+     * Why the cluster stopped a query. Clients must expect new reasons.
+     *
+     * @param at the site, link or budget that it lost
+     */
+    public record Preempted(String reason, String at) {}
+
+    public Lease(
+            State state,
+            double remainingS,
+            List<String> down,
+            @Nullable Resumed resumed,
+            @Nullable Line line,
+            @Nullable Double claimedUsd) {
+        this(state, remainingS, down, resumed, line, claimedUsd, null);
     }
 
     public Lease(State state, double remainingS, List<String> down, @Nullable Resumed resumed) {

@@ -22,6 +22,7 @@ public final class TenantLimitBuilder {
     private @Nullable Double maxRunS;
     private @Nullable Boolean preemptible;
     private Map<String, Double> maxResources;
+    private @Nullable Double maxDailyCoreHours;
 
     TenantLimitBuilder(TenantLimit from) {
         name = from.name();
@@ -41,6 +42,7 @@ public final class TenantLimitBuilder {
         maxRunS = from.maxRunS();
         preemptible = from.preemptible();
         maxResources = from.maxResources();
+        maxDailyCoreHours = from.maxDailyCoreHours();
     }
 
     public TenantLimitBuilder maxCores(@Nullable Double value) {
@@ -123,6 +125,11 @@ public final class TenantLimitBuilder {
         return this;
     }
 
+    public TenantLimitBuilder maxDailyCoreHours(@Nullable Double value) {
+        maxDailyCoreHours = value;
+        return this;
+    }
+
     public TenantLimit build() {
         return new TenantLimit(
                 name,
@@ -141,6 +148,7 @@ public final class TenantLimitBuilder {
                 maxRunning,
                 maxRunS,
                 preemptible,
-                maxResources);
+                maxResources,
+                maxDailyCoreHours);
     }
 }

@@ -17,6 +17,7 @@ import dev.tollgate.server.routing.LocalReplica;
 import dev.tollgate.server.routing.Sightings;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.server.spare.AgentSpare;
+import dev.tollgate.server.spare.SpareNotes;
 import dev.tollgate.server.spare.SpareThread;
 import dev.tollgate.server.spare.Speeds;
 import dev.tollgate.spare.sites.SpareMessage;
@@ -123,8 +124,10 @@ public final class Node implements AutoCloseable {
         SiteHealth health = config.role() == NodeConfig.Role.AGENT ? watchWorkers(config, cluster, loops, tls) : null;
         SpareThread spareThread = new SpareThread();
         stopSteps.push(spareThread::close);
-        Speeds speeds = new Speeds(spareThread, cluster, switchboard);
-        AgentSpare siteSpare = health == null ? null : serveAsAgent(config, cluster, switchboard, spareThread, health);
+        SpareNotes notes = new SpareNotes(spareThread, cluster);
+        Speeds speeds = new Speeds(spareThread, cluster, switchboard, notes);
+        AgentSpare siteSpare =
+                health == null ? null : serveAsAgent(config, cluster, switchboard, spareThread, notes, health);
         routeSpare(switchboard, speeds, siteSpare);
         LocalReplica replica = health == null ? serveAsReplica(config, cluster, switchboard, replicas) : null;
         if (replica != null) {
@@ -151,12 +154,16 @@ public final class Node implements AutoCloseable {
         Metrics metrics = new Metrics(() -> siteSpare == null
                 ? CellFigures.gather(cluster, replica)
                 : siteSpare.figures().thenApply(SpareFigures::of));
-        SpareFigures.register(metrics, speeds);
+        SpareFigures.register(metrics, speeds, notes);
         addGauges(metrics, config, switchboard, replica, tls);
         HttpFront front = new HttpFront(config, cluster, replica, speeds, gate, metrics);
         front.listen(loops, Address.parse(config.listen().http()), tls);
         stopSteps.push(() -> {
             LOG.info("{} is stopping", config.name());
+            if (siteSpare != null) {
+                siteSpare.tellAll();
+                notes.finish();
+            }
             Future<?> drained = front.drain();
             loops.vertx().setTimer(LAST_ANSWERS_MS, timer -> switchboard.abandonCalls());
             drained.otherwiseEmpty().await();
@@ -188,8 +195,13 @@ public final class Node implements AutoCloseable {
     }
 
     private static AgentSpare serveAsAgent(
-            NodeConfig config, ClusterRouter cluster, Switchboard switchboard, SpareThread thread, SiteHealth health) {
-        AgentSpare spare = new AgentSpare(config, thread, switchboard, health::count, cluster::estate);
+            NodeConfig config,
+            ClusterRouter cluster,
+            Switchboard switchboard,
+            SpareThread thread,
+            SpareNotes notes,
+            SiteHealth health) {
+        AgentSpare spare = new AgentSpare(config, thread, switchboard, notes, health::count, cluster::estate);
         switchboard.serveAsAgent(health::count, spare::hear);
         return spare;
     }
@@ -198,6 +210,8 @@ public final class Node implements AutoCloseable {
         switchboard.whenSpare((message, back) -> {
             if (message instanceof SpareMessage.Offers offers) {
                 speeds.hear(offers);
+            } else if (message instanceof SpareMessage.Found found) {
+                speeds.hear(found.terms());
             } else if (site != null) {
                 site.hear(message, back);
             }

@@ -6,6 +6,7 @@ import static dev.tollgate.server.CellFigures.point;
 import dev.tollgate.server.http.Metrics;
 import dev.tollgate.server.spare.AgentSpare;
 import dev.tollgate.server.spare.DeadlineCounts;
+import dev.tollgate.server.spare.SpareNotes;
 import dev.tollgate.server.spare.Speeds;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshot;
@@ -17,9 +18,13 @@ final class SpareFigures {
     private SpareFigures() {}
 
     /** Every node has these. */
-    static void register(Metrics metrics, Speeds speeds) {
+    static void register(Metrics metrics, Speeds speeds, SpareNotes notes) {
         DeadlineCounts counts = speeds.counts();
         metrics.gauge("speed_queries", "Queries whose speeds this node follows", speeds::queriesKept);
+        metrics.gauge(
+                "spare_notes_dropped",
+                "Notes of granted spare that were lost for want of room, and so not charged",
+                notes::dropped);
         metrics.counter(
                 "deadline_admissions",
                 "Admissions with a deadline given to this node's clients, repeats included",

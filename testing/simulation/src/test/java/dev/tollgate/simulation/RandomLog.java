@@ -2,6 +2,7 @@ package dev.tollgate.simulation;
 
 import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.DateBounds;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
@@ -16,16 +17,19 @@ import dev.tollgate.model.Assignment;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Input;
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Ownership;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.SpareNote;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import java.util.ArrayList;
@@ -186,6 +190,9 @@ final class RandomLog {
             return new Entry.ClaimAllowance(
                     id, claim(pick(SITES), random.nextLong(), random.nextDouble(), random.nextInt(2_000_000)));
         }
+        if (books.estate().has(Capability.METERED_SPARE) && oneIn(5)) {
+            return oneIn(2) ? noteSpare(id) : countCoreHours(books.estate());
+        }
         return switch (random.nextInt(10)) {
             case 0 -> new Entry.Pin(id, books.clockMs() + random.nextInt(9000));
             case 1, 2 -> new Entry.Resume(id, pick(HOLDERS.subList(0, 3)));
@@ -193,6 +200,21 @@ final class RandomLog {
             case 5 -> new Entry.Cancel(id, pick(HOLDERS));
             default -> new Entry.Renew(id);
         };
+    }
+
+    private Entry noteSpare(String id) {
+        SpareNote note = oneIn(3)
+                ? SpareNote.stopped(id, pick(TENANTS), new Lease.Preempted("reclaimed", pick(SITES)))
+                : SpareNote.granted(id, pick(TENANTS), pick(SITES), random.nextInt(1_000_000));
+        return new Entry.NoteSpare(random.nextInt(3), step - random.nextInt(20), List.of(note));
+    }
+
+    private Entry countCoreHours(Estate estate) {
+        int budget = estate.resourceIndex(CoreHours.budgetName(pick(TENANTS)));
+        return budget == Estate.NONE
+                ? new Entry.CountCoreHours(Claims.NONE, List.of())
+                : new Entry.CountCoreHours(
+                        Claims.of(budget, random.nextInt(1_000_000)), oneIn(2) ? List.of(budget) : List.of());
     }
 
     private Entry admit(Estate estate) {
@@ -255,6 +277,7 @@ final class RandomLog {
         }
         return older.toBuilder()
                 .maxRunS(oneIn(2) ? (Double) (5.0 + random.nextInt(40)) : null)
+                .maxDailyCoreHours(oneIn(2) ? (Double) (1.0 + random.nextInt(20)) : null)
                 .maxRunning(oneIn(2) ? (Integer) (6 + random.nextInt(20)) : null)
                 .parent(older.name().equals(TENANTS.get(1)) && oneIn(2) ? TENANTS.get(0) : null)
                 .build();

@@ -1,6 +1,7 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.NamedResources;
@@ -139,6 +140,12 @@ final class TopologyListing {
                         "max_resources." + name,
                         most,
                         NamedResources.quotaName(name, limit.name())));
+        quota(
+                table,
+                limit.name(),
+                "max_daily_core_hours",
+                limit.maxDailyCoreHours(),
+                CoreHours.budgetName(limit.name()));
         limit.guaranteedCores()
                 .forEach((site, cores) -> quota(
                         table, limit.name(), "guaranteed at " + site, cores, Guarantees.ownPool(site, limit.name())));

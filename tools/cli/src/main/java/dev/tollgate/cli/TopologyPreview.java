@@ -122,6 +122,7 @@ final class TopologyPreview {
             put(settings, subject, "max_lease_s", limit.maxLeaseS());
             put(settings, subject, "max_query_usd", limit.maxQueryUsd());
             put(settings, subject, "default_max_wait_s", limit.defaultMaxWaitS());
+            put(settings, subject, "max_daily_core_hours", limit.maxDailyCoreHours());
             put(settings, subject, "max_daily_usd", limit.maxDailyUsd());
             put(settings, subject, "max_monthly_usd", limit.maxMonthlyUsd());
             limit.guaranteedCores().forEach((site, cores) -> put(settings, subject, "guaranteed_cores " + site, cores));

@@ -53,8 +53,15 @@ final class UsageCommand extends ClientCommand {
             names = "--core-price",
             paramLabel = "SITE=USD",
             split = ",",
-            description = "What a reserved core costs for an hour. The site * stands for all others.")
+            description = "What a core costs for an hour. The site * stands for all others.")
     List<String> corePrices = List.of();
+
+    @Option(
+            names = "--spare-share",
+            paramLabel = "SHARE",
+            description = "What a spare core costs, from 0 to 1 of a reserved one. The default is 1.")
+    @Nullable
+    Double spareShare;
 
     @Option(names = "--csv", description = "Writes CSV.")
     boolean csv;
@@ -82,6 +89,9 @@ final class UsageCommand extends ClientCommand {
             csv = file.toString().endsWith(".csv");
             json = file.toString().endsWith(".json");
         }
+        if (spareShare != null && corePrices.isEmpty()) {
+            throw new InvalidInputException("--spare-share", "is a share of --core-price. Give that too.");
+        }
         range.check();
         Instant start;
         Instant end;
@@ -98,7 +108,8 @@ final class UsageCommand extends ClientCommand {
             cells.forEachCell(
                     cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
                     cell -> addPages(client, path + cell.name(), requireNonNull(firstPages.get(cell.name()))));
-            chargeback = new Chargeback(dated, await(client.topology()).topology(), prices);
+            chargeback = new Chargeback(dated, await(client.topology()).topology(), prices)
+                    .withSpareAt(requireNonNullElse(spareShare, 1.0));
         }
         String text = text(chargeback, start, end);
         if (file == null) {

@@ -4,6 +4,7 @@ import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.CapacityView.Figures;
 import dev.tollgate.model.CapacityView.ResourceView;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.NamedResources;
@@ -73,6 +74,9 @@ final class Wording {
 
     /** From millicores, kbit/s, thousandths of a named resource, queries or millionths of a dollar. */
     static String amount(String resource, long amount) {
+        if (CoreHours.isBudget(resource)) {
+            return number(amount / CoreHours.UNITS_PER_HOUR) + " core-hours";
+        }
         if (BillingPeriod.of(resource) != null) {
             return "$" + number(amount / 1e6);
         }

@@ -11,7 +11,9 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Room;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.DateBounds;
+import dev.tollgate.ledger.TenantClaims;
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Quota;
 import dev.tollgate.model.Reasons;
@@ -19,6 +21,7 @@ import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.placement.Verdict;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -96,7 +99,7 @@ final class Doubts {
         return !attempt.isQuote && peers.useKnownSince(owner) < attempt.arrivedAt;
     }
 
-    /** No bill is given back, so old figures of a budget are never too high. */
+    /** No money is given back, so old figures of such a budget are never too high. */
     private Claims unconfirmed(Attempt attempt) {
         boolean[] behind = new boolean[states.estate().cellCount()];
         for (int owner = 0; owner < behind.length; owner++) {
@@ -106,7 +109,9 @@ final class Doubts {
         return new Claims(resources, new long[resources.length]).map((resource, none) -> {
             ResourceState state = states.get(resource);
             boolean old = behind[state.resource().owner()] || state.ownerSilent();
-            return old && !state.resource().isBudget()
+            return old
+                            && (!state.resource().isBudget()
+                                    || CoreHours.isBudget(state.resource().name()))
                     ? state.usedByOthers()
                     : Math.min(state.usedByOthers(), state.stranded());
         });
@@ -127,6 +132,8 @@ final class Doubts {
         for (TenantLimit level : tenant.levels()) {
             Quota.setBy(level).keySet().forEach(quota -> usable.add(states.named(quota)));
         }
+        Arrays.stream(TenantClaims.ofCoreHours(states.estate(), tenant, 1).resources())
+                .forEach(budget -> usable.add(states.get(budget)));
         usable.addAll(TenantLimits.of(tenant, states).budgets());
         return usable.stream().mapToInt(state -> state.index).toArray();
     }

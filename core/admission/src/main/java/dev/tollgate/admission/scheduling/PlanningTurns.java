@@ -71,7 +71,9 @@ public final class PlanningTurns {
         this.plan = plan;
         needsLatestDate = context.states().ledger().liveLeases() > 0
                 || context.states().estate().topology().tenants().stream()
-                        .anyMatch(tenant -> tenant.maxDailyUsd() != null || tenant.maxMonthlyUsd() != null);
+                        .anyMatch(tenant -> tenant.maxDailyUsd() != null
+                                || tenant.maxMonthlyUsd() != null
+                                || tenant.maxDailyCoreHours() != null);
         time = context.time();
         drafts = new Drafts(context);
         length = new TurnLength(context.outbox());

@@ -43,6 +43,9 @@ public final class Account {
     /** Up to {@link #heldSinceMs}, when {@link #heldMillicores} last changed. */
     public double coreHours;
 
+    /** As the sites have told it. */
+    public double spareCoreHours;
+
     public long heldMillicores;
     public long heldSinceMs;
 
@@ -71,6 +74,10 @@ public final class Account {
         heldByLease.merge(leaseMs, moreMillicores, (held, more) -> held + more == 0 ? null : held + more);
         heldMillicores += moreMillicores;
         heldSinceMs = nowMs;
+    }
+
+    void grant(double spareCoreS) {
+        spareCoreHours += spareCoreS / 3600;
     }
 
     void transfer(double moreGb, double moreUsd) {
@@ -110,6 +117,8 @@ public final class Account {
                 refusals,
                 measuredGb.since(earlier.measuredGb),
                 key.label(),
+                null,
+                spareCoreHours - earlier.spareCoreHours,
                 null);
         return row.isBlank() ? null : row;
     }

@@ -68,8 +68,11 @@ class MeterTest {
                                 Map.of("congested", 1L),
                                 null,
                                 null,
+                                null,
+                                0,
                                 null),
-                        new UsageRow("tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of(), 7.5, null, null));
+                        new UsageRow(
+                                "tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of(), 7.5, null, null, 0, null));
         assertThat(usage.rows(Grouping.LINK))
                 .containsExactly(
                         new UsageRow(
@@ -86,10 +89,14 @@ class MeterTest {
                                 Map.of("congested", 1L),
                                 7.5,
                                 null,
+                                null,
+                                0,
                                 null),
-                        new UsageRow("link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of(), null, null, null));
+                        new UsageRow(
+                                "link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of(), null, null, null, 0, null));
         assertThat(usage.rows(Grouping.SITE))
-                .contains(new UsageRow("site", null, "c", 2, 0, 12, 0, 0, null, null, Map.of(), null, null, null));
+                .contains(new UsageRow(
+                        "site", null, "c", 2, 0, 12, 0, 0, null, null, Map.of(), null, null, null, 0, null));
     }
 
     @Test
@@ -158,6 +165,26 @@ class MeterTest {
     }
 
     @Test
+    void spareCountsForItsTenantAndSiteEvenAfterTheRelease() {
+        Meter meter = new Meter(
+                Meter.Mark.START,
+                null,
+                key -> new Account(),
+                id -> id.equals("q1") ? (Event.Admit) HISTORY.get(1) : null,
+                Chronology.NONE);
+        HISTORY.subList(0, 4).forEach(meter::add);
+        meter.add(new Event.Spare(5, hour(3), "q1", "c", 5400));
+        meter.add(new Event.Spare(6, hour(3), "unknown", "c", 5400));
+
+        assertThat(List.of(Account.Key.of(Grouping.TENANT, "red", null), Account.Key.of(Grouping.SITE, null, "c")))
+                .allSatisfy(key -> assertThat(meter.accounts()
+                                .get(key)
+                                .since(new Account(), key, 0, hour(4).toEpochMilli(), Chronology.NONE)
+                                .spareCoreHours())
+                        .isEqualTo(1.5));
+    }
+
+    @Test
     void figuresThatAreReportedAfterTheReleaseCount() {
         MemoryHistory history = new MemoryHistory();
         HISTORY.subList(0, 2).forEach(history::append);
@@ -169,7 +196,8 @@ class MeterTest {
 
         Account.Key red = Account.Key.of(Grouping.TENANT, "red", null);
         assertThat(meter.accounts().get(red).since(new Account(), red, 0, hour(3).toEpochMilli(), Chronology.NONE))
-                .isEqualTo(new UsageRow("tenant", "red", null, 1, 0, 4, 16, 6, 2.0, 900.0, Map.of(), 7.5, null, null));
+                .isEqualTo(new UsageRow(
+                        "tenant", "red", null, 1, 0, 4, 16, 6, 2.0, 900.0, Map.of(), 7.5, null, null, 0, null));
     }
 
     @Test

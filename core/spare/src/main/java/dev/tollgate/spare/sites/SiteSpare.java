@@ -5,6 +5,7 @@ import static dev.tollgate.spare.sites.SpareTimes.OFFER_LIFE;
 import static dev.tollgate.spare.sites.SpareTimes.ROUND;
 import static java.util.Comparator.comparingDouble;
 
+import dev.tollgate.model.SpareNote;
 import dev.tollgate.model.TenantTree;
 import dev.tollgate.spare.Spare;
 import dev.tollgate.spare.sites.SpareMessage.Claim;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,6 +40,7 @@ public final class SiteSpare {
 
     private OptionalLong healthyMillicores = OptionalLong.empty();
     private TenantTree tenants = TenantTree.EMPTY;
+    private Consumer<SpareNote> notes = note -> {};
     private boolean inTouch;
     private long reviewedAt = LONG_AGO;
     private long nextHeartbeatAt = LONG_AGO;
@@ -52,6 +55,16 @@ public final class SiteSpare {
     /** The names of the site's other agents. */
     public void useSiblings(List<String> names) {
         duty.useSiblings(names);
+    }
+
+    /** Sets who hears what this agent grants while it serves. */
+    public void useNotes(Consumer<SpareNote> receiver) {
+        notes = receiver;
+    }
+
+    /** Tells at once of all that it has granted, as before the node stops. */
+    public void tellAll(long now) {
+        shares.tellAll(now);
     }
 
     /** Their weights count from the next tick. */
@@ -81,18 +94,19 @@ public final class SiteSpare {
     /** The reply to send back, or null if this agent does not serve or has nothing to say. */
     public @Nullable Offers hear(Claims claims, long now) {
         duty.wake(now);
-        claims.ended().forEach(shares::drop);
+        claims.ended().forEach(id -> shares.drop(id, now));
+        boolean serves = serves(now);
         List<Offer> offers = new ArrayList<>();
         List<Claim> byRank = new ArrayList<>(claims.claims());
         byRank.sort(comparingDouble(Claim::rank));
         for (Claim claim : byRank) {
-            Offer offer = shares.offer(claim, now);
+            Offer offer = shares.offer(claim, serves ? claim.needs().getOrDefault(site, 0L) : 0, now);
             if (offer != null) {
                 offers.add(offer);
             }
         }
         claims.watched().forEach(id -> offers.add(shares.lastOffer(id)));
-        return offers.isEmpty() || !serves(now)
+        return offers.isEmpty() || !serves
                 ? null
                 : new Offers(site, claims.sentAt(), Math.min(OFFER_LIFE, duty.servesUntil(now) - now), offers);
     }
@@ -146,7 +160,7 @@ public final class SiteSpare {
      * Rigid work that may not fit is not stopped at once. Its offers end as early as if it had been stopped when the doubt
      * began, so the bound on taking spare back holds even if the site never hears more.
      */
-    private final class Rooms implements SiteShares.Rooms {
+    private final class Rooms implements SiteShares.Site {
         @Override
         public void review(String resource, Spare<String> spare) {
             spare.setTenants(tenants);
@@ -165,6 +179,11 @@ public final class SiteSpare {
                 steps++;
             }
             return now - reviewedAt + steps * DOUBT_STEP;
+        }
+
+        @Override
+        public void granted(String id, String tenant, long millicoreS) {
+            notes.accept(SpareNote.granted(id, tenant, site, millicoreS));
         }
 
         private long[] held(String resource) {

@@ -1,6 +1,7 @@
 package dev.tollgate.spare.sites;
 
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.SpareNote;
 import dev.tollgate.model.Speed;
 import dev.tollgate.spare.sites.SpareMessage.Claims;
 import dev.tollgate.spare.sites.SpareMessage.Heartbeat;
@@ -45,6 +46,8 @@ final class TwoSites {
     String tenant = "t";
     final Set<String> leaderless = new HashSet<>();
     final Set<String> paused = new HashSet<>();
+    final List<SpareNote> notes = new ArrayList<>();
+    final Deposits deposits = new Deposits(100);
     final List<String> leasesRead = new ArrayList<>();
     final List<String> forgotten = new ArrayList<>();
     long healthyMillicores = Long.MAX_VALUE;
@@ -66,6 +69,7 @@ final class TwoSites {
         String site = name.substring(0, 1);
         SiteSpare agent = new SiteSpare(name, site, 100);
         agent.useSiblings(List.of(site + (name.endsWith("1") ? 2 : 1)));
+        agent.useNotes(notes::add);
         agents.put(name, agent);
     }
 
@@ -213,6 +217,16 @@ final class TwoSites {
         @Override
         public void readLease(String id) {
             leasesRead.add(id);
+        }
+
+        @Override
+        public void note(SpareNote note) {
+            notes.add(note);
+        }
+
+        @Override
+        public void deposit(List<SpareMessage.Terms> terms) {
+            terms.forEach(one -> deposits.keep(one, now));
         }
 
         @Override

@@ -3,6 +3,7 @@ package dev.tollgate.server.spare;
 import dev.tollgate.model.Estate;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.spare.sites.CellReservations;
+import dev.tollgate.spare.sites.Deposits;
 import dev.tollgate.spare.sites.SiteSpare;
 import dev.tollgate.spare.sites.SpareMessage;
 import dev.tollgate.transport.NodeConfig;
@@ -26,15 +27,18 @@ public final class AgentSpare {
 
     private final SpareThread thread;
     private final SiteSpare site;
+    private final Deposits deposits = new Deposits(MOST_SHARES);
 
     public AgentSpare(
             NodeConfig config,
             SpareThread thread,
             Switchboard switchboard,
+            SpareNotes notes,
             Supplier<Optional<SiteHealth.Count>> health,
             Supplier<Estate> estate) {
         this.thread = thread;
         site = new SiteSpare(config.name(), config.site(), MOST_SHARES);
+        site.useNotes(notes::add);
         follow(config);
         thread.everyTick(now -> {
             site.useTenants(estate.get().tenants());
@@ -66,6 +70,15 @@ public final class AgentSpare {
     public void hear(SpareMessage message, Consumer<SpareMessage> back) {
         if (message instanceof SpareMessage.Heartbeat beat) {
             thread.run(now -> site.hear(beat, now));
+        } else if (message instanceof SpareMessage.Deposit deposit) {
+            thread.offer(deposit.terms().size(), now -> deposit.terms().forEach(terms -> deposits.keep(terms, now)));
+        } else if (message instanceof SpareMessage.Sought sought) {
+            thread.offer(1, now -> {
+                SpareMessage.Terms terms = deposits.find(sought.id(), now);
+                if (terms != null) {
+                    back.accept(new SpareMessage.Found(terms));
+                }
+            });
         } else if (message instanceof SpareMessage.Claims claims) {
             thread.offer(1 + claims.claims().size(), now -> {
                 SpareMessage.Offers offers = site.hear(claims, now);
@@ -74,6 +87,11 @@ public final class AgentSpare {
                 }
             });
         }
+    }
+
+    /** Hands all that it has granted to the node's notes. */
+    public void tellAll() {
+        thread.run(site::tellAll);
     }
 
     public CompletableFuture<Figures> figures() {

@@ -3,11 +3,15 @@ package dev.tollgate.server.spare;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.state.FairShare;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.SpareNote;
 import dev.tollgate.model.Speed;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
@@ -16,10 +20,12 @@ import dev.tollgate.spare.Rank;
 import dev.tollgate.spare.sites.SpareMessage;
 import dev.tollgate.spare.sites.SpeedDesk;
 import dev.tollgate.transport.Monotonic;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,17 +57,26 @@ public final class Speeds {
     private final ClusterRouter cluster;
     private final SpeedDesk desk;
     private final DeadlineCounts counts;
+    private final SlowReads slowReads = new SlowReads();
     private final FairShare room = FairShare.ofTotal(ROOM_BYTES);
     private final AtomicLong keptBytes = new AtomicLong();
     /** Other threads read it, so that a renewal of any other query costs this thread nothing. */
     private final Map<String, Kept> kept = new ConcurrentHashMap<>();
 
-    public Speeds(SpareThread thread, ClusterRouter cluster, Switchboard switchboard) {
+    public Speeds(SpareThread thread, ClusterRouter cluster, Switchboard switchboard, SpareNotes notes) {
         this.thread = thread;
         this.cluster = cluster;
         counts = new DeadlineCounts(cluster::estate);
-        desk = new SpeedDesk(new DeskOutbox(switchboard));
-        thread.everyTick(desk::tick);
+        desk = new SpeedDesk(new DeskOutbox(switchboard, notes));
+        thread.everyTick(now -> {
+            desk.tick(now);
+            slowReads.tick(now, id -> {
+                Estate estate = cluster.estate();
+                if (estate.has(Capability.PREEMPTION) && estate.knowsHomeOf(id)) {
+                    switchboard.sendToAgents(SlowReads.depositSite(id, estate), new SpareMessage.Sought(id));
+                }
+            });
+        });
     }
 
     public DeadlineCounts counts() {
@@ -76,6 +91,16 @@ public final class Speeds {
         thread.offer(offers.offers().size(), now -> desk.hear(offers, now));
     }
 
+    public void hear(SpareMessage.Terms terms) {
+        thread.offer(1, now -> {
+            Call call = slowReads.take(terms.id());
+            if (call != null && takeRoom(terms.id(), terms.needs())) {
+                desk.keep(terms, now);
+                answer(call, now);
+            }
+        });
+    }
+
     public void serve(Call call, Home home) {
         String owner = QueryId.ownerOf(call.id);
         boolean taken = thread.offer(1, now -> {
@@ -83,7 +108,7 @@ public final class Speeds {
                 answer(call, now);
             } else if (room.tryTake(owner, BYTES_PER_QUERY)) {
                 room.giveBack(owner, BYTES_PER_QUERY);
-                readRecord(call, home);
+                readRecord(slowReads.add(call, now), home);
             } else {
                 call.refuse.accept(BUSY);
             }
@@ -119,6 +144,7 @@ public final class Speeds {
             if (!(found instanceof Answer.Recorded recorded)) {
                 call.refuse.accept(found);
             } else if (!recorded.record().held()) {
+                thread.offer(1, now -> update(recorded.record(), askedAt, now));
                 call.refuse.accept(new Answer.Conflict(recorded.record()));
             } else if (admissionOf(recorded.record()).placement().floor() == 1) {
                 keepAndAnswer(call, recorded.record(), null, askedAt);
@@ -152,16 +178,8 @@ public final class Speeds {
         Decision.Admission admission = admissionOf(record);
         Placement placement = admission.placement();
         Placement.Reserved needs = query == null ? placement.reserved() : placement.needs(query);
-        if (!kept.containsKey(record.id())) {
-            String owner = QueryId.ownerOf(record.id());
-            long bytes = BYTES_PER_QUERY
-                    + (long) BYTES_PER_RESOURCE
-                            * (needs.millicores().size() + needs.kbps().size());
-            if (!room.tryTake(owner, bytes)) {
-                return false;
-            }
-            kept.put(record.id(), new Kept(owner, bytes));
-            keptBytes.addAndGet(bytes);
+        if (!takeRoom(record.id(), needs)) {
+            return false;
         }
         double rank = query == null ? 0 : Rank.of(query, admission, cluster.estate());
         desk.keep(
@@ -174,6 +192,21 @@ public final class Speeds {
                 now);
         if (placement.rigid()) {
             desk.makeRigid(record.id(), admission.threshold());
+        }
+        return true;
+    }
+
+    private boolean takeRoom(String id, Placement.Reserved needs) {
+        if (!kept.containsKey(id)) {
+            String owner = QueryId.ownerOf(id);
+            long bytes = BYTES_PER_QUERY
+                    + (long) BYTES_PER_RESOURCE
+                            * (needs.millicores().size() + needs.kbps().size());
+            if (!room.tryTake(owner, bytes)) {
+                return false;
+            }
+            kept.put(id, new Kept(owner, bytes));
+            keptBytes.addAndGet(bytes);
         }
         return true;
     }
@@ -193,7 +226,7 @@ public final class Speeds {
         if (record.held()) {
             desk.renewed(record.id(), leaseEnd(record, askedAt), now);
         } else {
-            desk.ended(record.id(), now);
+            desk.ended(record.id(), record.lease() != null && record.lease().state() == Lease.State.CANCELLED, now);
         }
     }
 
@@ -208,7 +241,10 @@ public final class Speeds {
     private final class DeskOutbox implements SpeedDesk.Outbox {
         private final Switchboard switchboard;
 
-        DeskOutbox(Switchboard switchboard) {
+        private final SpareNotes notes;
+
+        DeskOutbox(Switchboard switchboard, SpareNotes notes) {
+            this.notes = notes;
             this.switchboard = switchboard;
         }
 
@@ -226,6 +262,20 @@ public final class Speeds {
                     request,
                     Deadline.after(ClusterRouter.VIEW_TIMEOUT_MS),
                     answer -> overhear(request, answer, askedAt));
+        }
+
+        @Override
+        public void note(SpareNote note) {
+            notes.add(note);
+        }
+
+        @Override
+        public void deposit(List<SpareMessage.Terms> terms) {
+            Estate estate = cluster.estate();
+            terms.stream()
+                    .filter(one -> estate.knowsHomeOf(one.id()))
+                    .collect(Collectors.groupingBy(one -> SlowReads.depositSite(one.id(), estate)))
+                    .forEach((site, some) -> switchboard.sendToAgents(site, new SpareMessage.Deposit(some)));
         }
 
         @Override

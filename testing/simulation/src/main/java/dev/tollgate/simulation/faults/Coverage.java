@@ -24,6 +24,7 @@ final class Coverage {
             "admit of a deadline that cannot slow",
             "admit on spare",
             "capacity",
+            CoreHoursAreCharged.CHECKED,
             "election",
             "loan lapsed",
             "refused by the ledger",

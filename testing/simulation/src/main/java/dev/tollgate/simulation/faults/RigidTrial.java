@@ -134,7 +134,7 @@ final class RigidTrial {
         calls.repeat(homeOf(query).siteOf(0), homeOf(query).cell(), request, settles);
     }
 
-    private ReplicaGroup homeOf(Query query) {
+    ReplicaGroup homeOf(Query query) {
         return world.group(estate.homeOf(query.id()));
     }
 

@@ -7,11 +7,14 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.SpareNote;
 import dev.tollgate.model.Speed;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.World;
 import dev.tollgate.spare.Rank;
+import dev.tollgate.spare.sites.NoteQueue;
+import dev.tollgate.spare.sites.SpareMessage;
 import dev.tollgate.spare.sites.SpareMessage.Claims;
 import dev.tollgate.spare.sites.SpareTimes;
 import dev.tollgate.spare.sites.SpeedDesk;
@@ -20,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -49,7 +53,8 @@ final class Sharing implements Watcher {
         this.watcher = watcher;
         scheduler = world.scheduler();
         for (int site = 0; site < world.network().estate().siteCount(); site++) {
-            agents.add(new SiteAgents(world, dice, site));
+            int here = site;
+            agents.add(new SiteAgents(world, dice, site, note -> nodes.get(here).note(bug.noted(note))));
             nodes.add(new Node(site));
         }
     }
@@ -119,6 +124,7 @@ final class Sharing implements Watcher {
             } else {
                 agents.get(site).tick();
                 nodes.get(site).desk.tick(nodes.get(site).now());
+                nodes.get(site).notes.tick(nodes.get(site).now());
             }
         }
         if (!stopped) {
@@ -129,6 +135,7 @@ final class Sharing implements Watcher {
     /** One run of a node. It does for its desk what the server does. */
     private final class Node implements SpeedDesk.Outbox {
         final SpeedDesk desk = new SpeedDesk(this);
+        final NoteQueue notes = new NoteQueue(this::post);
 
         private final int site;
         private final long clockOrigin = dice.span(1, 1e6);
@@ -188,6 +195,31 @@ final class Sharing implements Watcher {
                     desk.ended(id, now());
                 }
             });
+        }
+
+        @Override
+        public void note(SpareNote note) {
+            notes.add(Objects.requireNonNull(admitted.get(note.id())).home, note);
+        }
+
+        /** Its holders go on asking, so none needs one. */
+        @Override
+        public void deposit(List<SpareMessage.Terms> terms) {}
+
+        private void post(long number, List<SpareNote> some, Consumer<Boolean> settled) {
+            String id = some.get(0).id();
+            AtomicBoolean told = new AtomicBoolean();
+            Consumer<Boolean> once = heard -> {
+                if (!told.getAndSet(true)) {
+                    settled.accept(heard);
+                }
+            };
+            world.ask(
+                    site,
+                    Objects.requireNonNull(admitted.get(id)).home,
+                    new Request.NoteSpare(id, clockOrigin, number, some),
+                    answer -> once.accept(answer instanceof Answer.Noted));
+            scheduler.after(2 * Scheduler.SECOND, () -> once.accept(false));
         }
 
         @Override

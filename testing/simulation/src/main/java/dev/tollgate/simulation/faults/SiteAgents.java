@@ -1,5 +1,6 @@
 package dev.tollgate.simulation.faults;
 
+import dev.tollgate.model.SpareNote;
 import dev.tollgate.replay.world.World;
 import dev.tollgate.spare.sites.CellReservations;
 import dev.tollgate.spare.sites.SiteSpare;
@@ -28,6 +29,7 @@ final class SiteAgents {
         Agent(int index) {
             this.index = index;
             spare = new SiteSpare(name + index, name, MOST_SHARES);
+            spare.useNotes(notes);
             spare.useSiblings(count == 1 ? List.of() : List.of(name + (1 - index)));
         }
 
@@ -41,6 +43,7 @@ final class SiteAgents {
     private final int site;
     private final String name;
     private final int count;
+    private final Consumer<SpareNote> notes;
     private final List<Agent> agents = new ArrayList<>();
     /** By cell. As the mesh does, a leader keeps to one agent for as long as that one answers. */
     private final Map<Integer, Integer> probed = new HashMap<>();
@@ -49,7 +52,8 @@ final class SiteAgents {
     private int mute = -1;
     private boolean deaf;
 
-    SiteAgents(World world, FaultDice dice, int site) {
+    SiteAgents(World world, FaultDice dice, int site, Consumer<SpareNote> notes) {
+        this.notes = notes;
         this.world = world;
         this.dice = dice;
         this.site = site;

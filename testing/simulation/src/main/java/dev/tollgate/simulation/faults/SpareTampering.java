@@ -1,5 +1,6 @@
 package dev.tollgate.simulation.faults;
 
+import dev.tollgate.model.SpareNote;
 import dev.tollgate.model.Speed;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.spare.sites.CellReservations;
@@ -15,6 +16,10 @@ interface SpareTampering extends Tampering {
 
     default Claims claimed(Claims claims) {
         return claims;
+    }
+
+    default SpareNote noted(SpareNote note) {
+        return note;
     }
 
     default Speed told(Speed speed) {

@@ -8,6 +8,7 @@ import dev.tollgate.ledger.DateBounds;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Capability;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Resource;
@@ -135,7 +136,9 @@ public final class ReleasedOnce implements Invariant {
         Map<Object, Long> actual = new HashMap<>();
         most.keySet().forEach(key -> actual.put(key, 0L));
         for (int index = 0; index < view.estate().resourceCount(); index++) {
-            if (view.reserved(index) != 0) {
+            // No event says what of those is paid or refunded. CoreHoursAreCharged checks them.
+            if (view.reserved(index) != 0
+                    && !CoreHours.isBudget(view.estate().resource(index).name())) {
                 Resource resource = view.estate().resource(index);
                 actual.merge(resource.isPool() ? new Pools(resource.from()) : index, view.reserved(index), Long::sum);
             }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.SpareNote;
 import dev.tollgate.model.Speed;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.FloorsAreKept;
@@ -15,6 +16,8 @@ import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Like {@link PlantedBugsTest}, for floors and spare. */
 class PlantedSpareBugsTest {
@@ -60,6 +63,17 @@ class PlantedSpareBugsTest {
         };
         assertCaught(SpeedsFit.class, bug);
         assertCaught(SpareIsHandedOut.class, bug);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 10})
+    void aSiteThatChargesTheWrongAmountIsCaught(int times) {
+        assertCaught(CoreHoursAreCharged.class, new SpareTampering() {
+            @Override
+            public SpareNote noted(SpareNote note) {
+                return new SpareNote(note.id(), note.tenant(), note.site(), times * note.millicoreS(), note.stop());
+            }
+        });
     }
 
     private static Tampering inPlacements(UnaryOperator<Placement> bug) {

@@ -3,6 +3,7 @@ package dev.tollgate.analysis.billing;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
@@ -80,7 +81,8 @@ public final class Bills {
         largestUsd = Math.max(largestUsd, billedUsd);
         if (decision instanceof Decision.Rejection rejection) {
             rejection.blockedBy().stream()
-                    .filter(blocker -> BillingPeriod.of(blocker.resource()) != null)
+                    .filter(blocker ->
+                            BillingPeriod.of(blocker.resource()) != null && !CoreHours.isBudget(blocker.resource()))
                     .findFirst()
                     .ifPresent(budget -> refusedUsd.merge(ownerOf(budget), budget.needed() / 1e6, Double::sum));
         } else if (billedUsd > 0) {

@@ -2,6 +2,7 @@ package dev.tollgate.analysis.report;
 
 import dev.tollgate.analysis.billing.Totals;
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.CoreHours;
 import java.util.Map;
 
 /**
@@ -83,6 +84,7 @@ record Obstacle(
         RESOURCE_QUOTA(1e3),
         DAILY_BUDGET(1e6),
         MONTHLY_BUDGET(1e6),
+        CORE_HOURS(CoreHours.UNITS_PER_HOUR),
         BILL_CAP(1),
         LEASE_CAP(1),
         /** The cores of a site that stand idle, since they are guaranteed to other tenants. */

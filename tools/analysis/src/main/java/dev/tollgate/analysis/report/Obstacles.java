@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.report.Obstacle.Kind;
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
@@ -230,6 +231,9 @@ final class Obstacles {
         }
         if (resource.kind() != Resource.Kind.QUOTA) {
             return resource.kind() == Resource.Kind.LINK ? Kind.LINK : Kind.SITE;
+        }
+        if (CoreHours.isBudget(resource.name())) {
+            return Kind.CORE_HOURS;
         }
         if (resource.isBudget()) {
             return BillingPeriod.of(resource.name()) == BillingPeriod.DAY ? Kind.DAILY_BUDGET : Kind.MONTHLY_BUDGET;

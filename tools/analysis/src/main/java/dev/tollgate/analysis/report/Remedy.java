@@ -87,6 +87,7 @@ record Remedy(String description, UnaryOperator<ReportScenario> edit) {
             case RUNNING_QUOTA -> higherLimit(obstacle, "max_running", Math.ceil(to));
             case DAILY_BUDGET -> higherLimit(obstacle, "max_daily_usd", to);
             case MONTHLY_BUDGET -> higherLimit(obstacle, "max_monthly_usd", to);
+            case CORE_HOURS -> higherLimit(obstacle, "max_daily_core_hours", to);
             case BILL_CAP -> noLimit(obstacle, "max_query_usd");
             case LEASE_CAP -> noLimit(obstacle, "max_lease_s");
         };

@@ -47,8 +47,15 @@ public record ReportScenario(
         @Nullable Double deadline) {
     private static final String GUARANTEED = "guaranteed_cores";
     private static final String RESOURCES = "max_resources";
-    private static final List<String> SHARED_BY_OTHERS =
-            List.of("max_cores", "max_gbps", "max_running", "max_daily_usd", "max_monthly_usd", RESOURCES, GUARANTEED);
+    private static final List<String> SHARED_BY_OTHERS = List.of(
+            "max_cores",
+            "max_gbps",
+            "max_running",
+            "max_daily_usd",
+            "max_daily_core_hours",
+            "max_monthly_usd",
+            RESOURCES,
+            GUARANTEED);
 
     public static ReportScenario of(Topology topology, ReplayOptions options) {
         return new ReportScenario(topology, options, null, null, null, 0, null);

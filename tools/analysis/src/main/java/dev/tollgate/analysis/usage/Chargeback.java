@@ -46,10 +46,11 @@ public final class Chargeback {
     private final Usage usage;
     private final TenantTree tenants;
     private final Map<String, Double> corePrices;
+    private final double spareShare;
 
     /** @param corePrices USD for a core and hour, by site. Empty leaves cores unpriced. */
     public Chargeback(Usage usage, Topology topology, Map<String, Double> corePrices) {
-        this(usage, new TenantTree(topology), corePrices);
+        this(usage, new TenantTree(topology), corePrices, 1);
         Set<String> sites = new HashSet<>(Set.of(OTHER_SITES));
         topology.sites().stream().map(Site::name).forEach(sites::add);
         usage.rows(Grouping.SITE).forEach(row -> sites.add(row.place())); // Some may have been removed since.
@@ -64,7 +65,8 @@ public final class Chargeback {
         });
     }
 
-    private Chargeback(Usage usage, TenantTree tenants, Map<String, Double> corePrices) {
+    private Chargeback(Usage usage, TenantTree tenants, Map<String, Double> corePrices, double spareShare) {
+        this.spareShare = spareShare;
         this.usage = usage;
         this.tenants = tenants;
         this.corePrices = corePrices;
@@ -72,7 +74,15 @@ public final class Chargeback {
 
     /** Charges other usage alike. */
     public Chargeback of(Usage other) {
-        return new Chargeback(other, tenants, corePrices);
+        return new Chargeback(other, tenants, corePrices, spareShare);
+    }
+
+    /** Charges a spare core that share of a reserved one's price, and not all of it. */
+    public Chargeback withSpareAt(double share) {
+        if (!(share >= 0 && share <= 1)) {
+            throw new InvalidInputException("--spare-share", "is " + share + ". Give 0 to 1.");
+        }
+        return new Chargeback(usage, tenants, corePrices, share);
     }
 
     /** Reads prices that are written as {@code SITE=USD}. */
@@ -162,16 +172,18 @@ public final class Chargeback {
             return usage.rows(by).stream();
         }
         Map<Payer, Double> usd = new HashMap<>();
+        Map<Payer, Double> spareUsd = new HashMap<>();
         for (UsageRow row : usage.rows(bySite)) {
-            if (row.coreHours() > 0) {
-                usd.merge(
-                        new Payer(row.tenant(), by == bySite ? row.place() : null, row.label()),
-                        row.coreHours() * price(row.place()),
-                        Double::sum);
+            if (row.coreHours() + row.spareCoreHours() > 0) {
+                Payer payer = new Payer(row.tenant(), by == bySite ? row.place() : null, row.label());
+                usd.merge(payer, row.coreHours() * price(row.place()), Double::sum);
+                spareUsd.merge(payer, row.spareCoreHours() * spareShare * price(row.place()), Double::sum);
             }
         }
-        return usage.rows(by).stream()
-                .map(row -> row.withCoreUsd(usd.getOrDefault(new Payer(row.tenant(), row.place(), row.label()), 0.0)));
+        return usage.rows(by).stream().map(row -> {
+            Payer payer = new Payer(row.tenant(), row.place(), row.label());
+            return row.withPrices(usd.getOrDefault(payer, 0.0), spareUsd.getOrDefault(payer, 0.0));
+        });
     }
 
     private double price(@Nullable String site) {

@@ -30,9 +30,10 @@ public final class UsageText {
 
     private UsageText() {}
 
-    /** For a chargeback, it adds the columns for a label and for the price of cores. */
+    /** For a chargeback, or if any spare was granted, it adds the columns for a label, for spare and for prices. */
     public static String csv(List<UsageRow> rows, boolean forChargeback) throws IOException {
-        String[] header = (forChargeback ? COLUMNS + ",label,core_usd" : COLUMNS).split(",", -1);
+        boolean wide = forChargeback || rows.stream().anyMatch(row -> row.spareCoreHours() > 0);
+        String[] header = (wide ? COLUMNS + ",label,core_usd,spare_core_hours,spare_usd" : COLUMNS).split(",", -1);
         CSVFormat format = CSVFormat.RFC4180
                 .builder()
                 .setQuoteMode(QuoteMode.NON_NUMERIC)
@@ -55,7 +56,9 @@ public final class UsageText {
                                 reasons(row),
                                 plain(row.measuredGb()),
                                 row.label() == null ? null : asText(row.label()),
-                                plain(row.coreUsd()))
+                                plain(row.coreUsd()),
+                                plain(row.spareCoreHours()),
+                                plain(row.spareUsd()))
                         .subList(0, header.length));
             }
         }
@@ -65,7 +68,17 @@ public final class UsageText {
     public static String table(String by, List<UsageRow> rows) {
         List<String[]> lines = new ArrayList<>();
         lines.add(new String[] {
-            printable(by), "admitted", "refused", "core-hours", "GB", "measured GB", "USD", "cores' USD", "reasons"
+            printable(by),
+            "admitted",
+            "refused",
+            "core-hours",
+            "spare core-hours",
+            "GB",
+            "measured GB",
+            "USD",
+            "cores' USD",
+            "spare USD",
+            "reasons"
         });
         for (UsageRow row : rows) {
             lines.add(new String[] {
@@ -73,17 +86,22 @@ public final class UsageText {
                 String.format(Locale.ROOT, "%,d", row.admitted()),
                 String.format(Locale.ROOT, "%,d", row.refused()),
                 String.format(Locale.ROOT, "%,.2f", row.coreHours()),
+                String.format(Locale.ROOT, "%,.2f", row.spareCoreHours()),
                 String.format(Locale.ROOT, "%,.2f", row.gb()),
                 row.measuredGb() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.measuredGb()),
                 String.format(Locale.ROOT, "%,.2f", row.usd()),
                 row.coreUsd() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.coreUsd()),
+                row.spareUsd() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.spareUsd()),
                 reasons(row)
             });
         }
         boolean priced = rows.stream().anyMatch(row -> row.coreUsd() != null);
-        String form = IntStream.range(0, priced ? 8 : 7)
-                .mapToObj(column -> (column == 0 ? "%-" : "%") + widest(lines, column) + "s  ")
-                .collect(Collectors.joining("", "", "%9$s"));
+        boolean spare = rows.stream().anyMatch(row -> row.spareCoreHours() > 0);
+        String form = IntStream.range(0, lines.get(0).length - 1)
+                .filter(column -> column == 0 || priced || !lines.get(0)[column].endsWith(" USD"))
+                .filter(column -> column == 0 || spare || !lines.get(0)[column].startsWith("spare"))
+                .mapToObj(column -> "%" + (column + 1) + (column == 0 ? "$-" : "$") + widest(lines, column) + "s  ")
+                .collect(Collectors.joining("", "", "%" + lines.get(0).length + "$s"));
         return lines.stream()
                 .map(cells -> String.format(form, (Object[]) cells).stripTrailing() + "\n")
                 .collect(Collectors.joining());

@@ -81,6 +81,7 @@ const KINDS = {
   RESOURCE: ["resource", number],
   RESOURCE_QUOTA: ["quota", number],
   RUNNING_QUOTA: ["quota of running queries of", (amount) => `${number(amount)} at once`],
+  CORE_HOURS: ["daily core-hours of", (hours) => `${number(hours)} core-hours`],
   DAILY_BUDGET: ["daily budget of", dollars],
   MONTHLY_BUDGET: ["monthly budget of", dollars],
   BILL_CAP: ["max_query_usd of", dollars],

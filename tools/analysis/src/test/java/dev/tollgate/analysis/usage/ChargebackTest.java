@@ -37,6 +37,38 @@ class ChargebackTest {
     }
 
     @Test
+    void spareCostsAsMuchAsReservedCoresUnlessItIsGivenAShare() throws IOException {
+        Usage usage = new Usage();
+        for (String place : new String[] {null, "a"}) {
+            usage.add(new UsageRow(
+                    place == null ? "tenant" : "tenant-site",
+                    "ads",
+                    place,
+                    1,
+                    0,
+                    2,
+                    0,
+                    0,
+                    null,
+                    null,
+                    Map.of(),
+                    null,
+                    null,
+                    null,
+                    8,
+                    null));
+        }
+        Chargeback chargeback = chargeback(PRICES).of(usage);
+
+        assertThat(chargeback.rows("tenant"))
+                .extracting(UsageRow::coreUsd, UsageRow::spareUsd)
+                .containsExactly(tuple(2.0, 8.0));
+        assertThat(chargeback.withSpareAt(0.25).rows("tenant").get(0).spareUsd())
+                .isEqualTo(2);
+        assertThatThrownBy(() -> chargeback.withSpareAt(-1)).hasMessageContaining("--spare-share");
+    }
+
+    @Test
     void badGroupsAndPricesAreNamed() {
         for (String by : List.of("label", "label:", "tenant:x", "label:a,label:b", "label:tollgate.holder", "")) {
             assertThatThrownBy(() -> Chargeback.needs(List.of(by.split(",")), false), by)
@@ -78,6 +110,6 @@ class ChargebackTest {
     }
 
     private static UsageRow row(String by, String tenant, String place, String label, double hours) {
-        return new UsageRow(by, tenant, place, 1, 0, hours, 0, 0, null, null, Map.of(), null, label, null);
+        return new UsageRow(by, tenant, place, 1, 0, hours, 0, 0, null, null, Map.of(), null, label, null, 0, null);
     }
 }

@@ -1,0 +1,240 @@
+package dev.tollgate.ledger;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.CoreHours;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Charges tenants' budgets of {@link CoreHours} for what ran: reserved cores by lease time, and spare as the sites tell.
+ * A query pays its plan at admission, and gets back what it has not used. What it uses beyond that is owed, until the
+ * leader has the budget to pay it, if need be on a later day. Amounts are millicore-seconds.
+ */
+public final class CoreHourTabs {
+    private static final long RECOUNT_MS = 2000;
+    private static final int MOST_COUNTED_AT_ONCE = 5000;
+    private static final long NEVER = Long.MAX_VALUE;
+
+    /**
+     * One live lease's. It is a stored format.
+     *
+     * @param millicores those that it has reserved
+     * @param left of its plan
+     * @param paidTo the budgets that have the plan. None if the day was in doubt, since the bill may then change its day.
+     * @param dueMs the lease time at which it is next counted
+     */
+    public record Tab(
+            String id,
+            String tenant,
+            long millicores,
+            long left,
+            List<Integer> paidTo,
+            long day,
+            long countedMs,
+            long dueMs) {
+        private Tab counted(long newLeft, long newCountedMs, long newDueMs) {
+            return new Tab(id, tenant, millicores, newLeft, paidTo, day, newCountedMs, newDueMs);
+        }
+
+        private long digest() {
+            return Digests.of(id.hashCode(), millicores, left, paidTo.hashCode(), day, countedMs, dueMs);
+        }
+    }
+
+    /** A stored format. {@code owed} goes by the budget's name. */
+    public record Stored(List<Tab> tabs, Map<String, Long> owed) {}
+
+    /** What the leader needs: by the budget's name what is owed, and the lease time at which a count is due. */
+    public record Debts(Map<String, Long> owed, long dueMs) {}
+
+    private final Accounts accounts;
+    private final Spending spending;
+    private final Leases leases;
+    private final BiConsumer<String, Lease.Preempted> stop;
+    private final Map<String, Tab> byId = new HashMap<>();
+    private final NavigableSet<Tab> byDue =
+            new TreeSet<>(Comparator.comparingLong(Tab::dueMs).thenComparing(Tab::id));
+    private final Map<String, Long> owed = new TreeMap<>();
+    private long sumOfDigests;
+
+    /** {@code stop} lets a lease run out. */
+    CoreHourTabs(
+            @Nullable Stored stored,
+            Accounts accounts,
+            Spending spending,
+            Leases leases,
+            BiConsumer<String, Lease.Preempted> stop) {
+        this.accounts = accounts;
+        this.spending = spending;
+        this.leases = leases;
+        this.stop = stop;
+        if (stored != null) {
+            stored.tabs.forEach(this::put);
+            stored.owed.forEach(this::addOwed);
+        }
+    }
+
+    @Nullable
+    Stored stored() {
+        return byId.isEmpty() && owed.isEmpty() ? null : new Stored(List.copyOf(byDue), new TreeMap<>(owed));
+    }
+
+    long digest() {
+        return sumOfDigests;
+    }
+
+    Debts debts() {
+        return new Debts(
+                owed.isEmpty() ? Map.of() : new TreeMap<>(owed), byDue.isEmpty() ? NEVER : byDue.first().dueMs);
+    }
+
+    /** Call it before the query that it replaces is released. {@code plan} is what the admission has paid. */
+    void open(Query query, Placement placement, Claims plan) {
+        Tab old = query.replaces() == null ? null : take(query.replaces());
+        if (old == null && budgetsOf(query.tenant(), 1).size() == 0) {
+            return;
+        }
+        long now = leases.clockMs();
+        long millicores = placement.reserved().millicores().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        long day = BillingPeriod.DAY.at(accounts.latestDateMs());
+        boolean dayIsKnown = day == BillingPeriod.DAY.at(accounts.earliestDateMs());
+        List<Integer> paidTo =
+                dayIsKnown ? Arrays.stream(plan.resources()).boxed().toList() : List.of();
+        long left = old == null ? CoreHours.planned(query) : charged(old, 0).left;
+        // A line of short replacements is counted as often as one long query.
+        long dueMs = Math.min(old == null ? NEVER : old.dueMs, dueMs(millicores, left));
+        put(new Tab(
+                query.id(),
+                query.tenant(),
+                millicores,
+                left,
+                old == null ? paidTo : old.paidTo,
+                old == null ? day : old.day,
+                now,
+                dueMs));
+    }
+
+    void close(String id) {
+        Tab tab = take(id);
+        long left = tab == null ? 0 : charged(tab, 0).left;
+        if (tab != null && left > 0) {
+            tab.paidTo.forEach(budget -> spending.refund(Claims.of(budget, left), tab.day));
+        }
+    }
+
+    /** The query may have ended. */
+    void chargeSpare(String id, String tenant, long millicoreS) {
+        Tab tab = take(id);
+        if (tab == null) {
+            owe(tenant, millicoreS);
+        } else {
+            Tab next = charged(tab, millicoreS);
+            put(next.counted(
+                    next.left, next.countedMs, Math.min(tab.dueMs, next.left == 0 ? leases.clockMs() : next.dueMs)));
+        }
+    }
+
+    Outcome count(Entry.CountCoreHours count, long timeMs) {
+        Estate estate = accounts.estate();
+        for (String name : List.copyOf(owed.keySet())) {
+            int budget = estate.resourceIndex(name);
+            long amount = Math.min(owed.getOrDefault(name, 0L), count.paid().amountOf(budget));
+            if (estate.isLifted(budget)) {
+                addOwed(name, -owed.getOrDefault(name, 0L));
+            } else if (amount > 0 && accounts.obstacle(Claims.of(budget, amount), Claims.NONE) == null) {
+                spending.add(Claims.of(budget, amount), timeMs);
+                addOwed(name, -amount);
+            }
+        }
+        for (int counted = 0;
+                counted < MOST_COUNTED_AT_ONCE && !byDue.isEmpty() && byDue.first().dueMs <= leases.clockMs();
+                counted++) {
+            Tab tab = byDue.first();
+            take(tab.id);
+            Tab next = charged(tab, 0);
+            put(next);
+            if (next.left == 0) {
+                stopIfSpent(next, count.spent());
+            }
+        }
+        return Accounts.DONE;
+    }
+
+    private void stopIfSpent(Tab tab, List<Integer> spent) {
+        Arrays.stream(budgetsOf(tab.tenant, 1).resources())
+                .filter(spent::contains)
+                .findFirst()
+                .ifPresent(budget -> stop.accept(
+                        tab.id,
+                        new Lease.Preempted(
+                                Reasons.OVER_BUDGET,
+                                accounts.estate().resource(budget).name())));
+    }
+
+    /** The tab after its reserved cores until now, and that much spare. */
+    private Tab charged(Tab tab, long spare) {
+        long now = leases.clockMs();
+        long used = spare + (long) (tab.millicores * ((now - tab.countedMs) / 1e3));
+        long left = Math.max(0, tab.left - used);
+        owe(tab.tenant, used - (tab.left - left));
+        return tab.counted(left, now, dueMs(tab.millicores, left));
+    }
+
+    private long dueMs(long millicores, long left) {
+        return millicores == 0
+                ? NEVER
+                : leases.clockMs() + Math.max(RECOUNT_MS, (long) Math.min(1e15, 1e3 * left / millicores + 1));
+    }
+
+    private void owe(String tenant, long amount) {
+        for (int budget : budgetsOf(tenant, amount).resources()) {
+            addOwed(accounts.estate().resource(budget).name(), amount);
+        }
+    }
+
+    private Claims budgetsOf(String tenant, long amount) {
+        return TenantClaims.ofCoreHours(
+                accounts.estate(), accounts.estate().tenants().of(tenant), amount);
+    }
+
+    private void addOwed(String budget, long amount) {
+        long before = requireNonNullElse(owed.remove(budget), 0L);
+        long after = Math.min(Estate.UNLIMITED, before + amount);
+        sumOfDigests += Digests.ofAmount(budget.hashCode(), after) - Digests.ofAmount(budget.hashCode(), before);
+        if (after > 0) {
+            owed.put(budget, after);
+        }
+    }
+
+    private void put(Tab tab) {
+        byId.put(tab.id, tab);
+        byDue.add(tab);
+        sumOfDigests += tab.digest();
+    }
+
+    private @Nullable Tab take(String id) {
+        Tab tab = byId.isEmpty() ? null : byId.remove(id);
+        if (tab != null) {
+            byDue.remove(tab);
+            sumOfDigests -= tab.digest();
+        }
+        return tab;
+    }
+}
