@@ -22,6 +22,10 @@ final class Alarms {
         watchForSuspend();
     }
 
+    static boolean ringsNoLater(long deadlineUs, long thanUs) {
+        return deadlineUs / SLOT_US <= thanUs / SLOT_US;
+    }
+
     private List<Runnable> arm(long slot) {
         loop.after(slot * SLOT_US - loop.micros(), () -> ring(slot));
         return new ArrayList<>();

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Exchange.Op;
+import dev.tollgate.model.GroupRenewal;
+import dev.tollgate.model.GroupRound;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.QueryRecord;
@@ -73,6 +75,10 @@ final class Call {
 
     int failures;
 
+    /** The last that replied or failed to. */
+    @Nullable
+    NodeState tried;
+
     private Call(Pace pace, Class<?> type, String id, @Nullable Operation operation, @Nullable HttpRequest document) {
         this.pace = pace;
         this.replyType = type;
@@ -111,6 +117,12 @@ final class Call {
         return new Call(Pace.DOCUMENT, QueryRecord.class, id, null, request);
     }
 
+    /** Likewise. */
+    static Call groupRound(String name, GroupRound round) {
+        String path = "/v1/groups/" + name.replace("+", "%2B") + "/renew?timeout_s=" + Pace.RENEWAL.timeoutS;
+        return new Call(Pace.RENEWAL, GroupRenewal.class, name, null, new HttpRequest("POST", path, Json.bytes(round)));
+    }
+
     static Call queryOf(String id) {
         String path = path(id) + "/query?timeout_s=" + Pace.QUICK.timeoutS;
         return new Call(Pace.DOCUMENT, Query.class, id, null, HttpRequest.get(path));
@@ -119,6 +131,10 @@ final class Call {
     /** Whether a 202 is no answer to it. */
     boolean awaitsDecision() {
         return operation == null ? replyType == QueryRecord.class && !id.isEmpty() : operation.op() == Op.SUBMIT;
+    }
+
+    String node() {
+        return tried == null ? "" : tried.url.toString();
     }
 
     boolean onlyReads() {

@@ -1,6 +1,7 @@
 package dev.tollgate.client;
 
 import dev.tollgate.model.Exchange;
+import dev.tollgate.model.GroupRenewal;
 import dev.tollgate.model.QueryId;
 import java.util.Collections;
 import java.util.Comparator;
@@ -30,6 +31,9 @@ final class Dispatcher {
     private static final long SHARE_AFTER_ANSWER_US = 100_000;
 
     private static final String ANSWERING_SITES = "@";
+
+    /** No batch carries a group's round, so those have lanes of their own. */
+    private static final String GROUPS_OF = "groups of ";
 
     private record Home(NodeState node, @Nullable String site) {}
 
@@ -106,6 +110,9 @@ final class Dispatcher {
             return null;
         }
         String site = QueryId.siteOf(call.id);
+        if (call.replyType == GroupRenewal.class) {
+            return GROUPS_OF + site;
+        }
         return mayShare(call) && nowUs < sharesUntilUs.getOrDefault(new Home(node, site), Long.MIN_VALUE)
                 ? ANSWERING_SITES
                 : site;
@@ -135,6 +142,7 @@ final class Dispatcher {
 
     private void replied(NodeState node, Call call, Reply reply) {
         long nowUs = loop.micros();
+        call.tried = node;
         record(node, call, reply, nowUs);
         if (reply.status() == 429) {
             node.answeredOverloaded(nowUs);

@@ -43,7 +43,7 @@ final class Holders {
         this.client = client;
         this.dispatcher = dispatcher;
         loop = client.loop;
-        keeper = new LeaseKeeper(loop, dispatcher);
+        keeper = new LeaseKeeper(loop, dispatcher, options.recorder());
         speeds = new SpeedKeeper(loop, dispatcher);
         followsSpeeds = options.followSpeeds();
         withdrawals = new Withdrawals(client, dispatcher, options.patience());
@@ -122,6 +122,7 @@ final class Holders {
             reservation.lose(CLOSED);
             var unused = reservation.cancel();
         }
+        keeper.close();
         var unused = beforeClosing(withdrawals.close());
         return released();
     }
@@ -167,7 +168,7 @@ final class Holders {
             // Only a resume gets here. The lease is left for a holder that can slow, or to expire.
             handout.fail(new TollgateException(400, reservation.id() + CANNOT_SLOW, reservation.record()));
         } else {
-            keeper.keep(reservation);
+            keeper.keep(reservation, first.query());
             speeds.follow(reservation);
             handout.give(reservation);
         }
@@ -178,7 +179,7 @@ final class Holders {
         Query query = first.query();
         boolean alreadyRuns =
                 query == null ? first.operation != null && first.operation.op() == Op.RENEW : query.replaces() != null;
-        keeper.keep(reservation);
+        keeper.keep(reservation, query);
         if (alreadyRuns) {
             speeds.takeOver(reservation, query);
             handout.give(reservation);

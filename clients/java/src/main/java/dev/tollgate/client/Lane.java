@@ -68,7 +68,7 @@ final class Lane implements Connections.User {
     public Future<?> use(Transport.Connection connection) {
         HttpRequest alone = (gathered.size() == 1 && batching != ClientOptions.Batching.ALWAYS)
                         || batching == ClientOptions.Batching.NEVER
-                        || pace == Call.Pace.DOCUMENT
+                        || gathered.element().operation == null
                 ? gathered.element().alone(loop.micros())
                 : null;
         List<Call> calls = new ArrayList<>();

@@ -1,6 +1,8 @@
 package dev.tollgate.client;
 
 import dev.tollgate.model.Exchange.Op;
+import dev.tollgate.model.Exchange;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.util.HashSet;
 import java.util.List;
@@ -19,16 +21,22 @@ final class LeaseKeeper {
     private final Dispatcher dispatcher;
     private final Alarms alarms;
     private final Set<AtomicReference<@Nullable Reservation>> held = new HashSet<>();
+    private final LeaseGroups groups;
 
-    LeaseKeeper(Loop loop, Dispatcher dispatcher) {
+    LeaseKeeper(Loop loop, Dispatcher dispatcher, Consumer<Exchange> recorder) {
         this.loop = loop;
         this.dispatcher = dispatcher;
         alarms = new Alarms(loop);
+        groups = new LeaseGroups(loop, dispatcher, alarms, recorder, hold -> ifKept(hold, this::renewAlone));
     }
 
-    void keep(Reservation reservation) {
+    /** The query is null if another call submitted it. */
+    void keep(Reservation reservation, @Nullable Query query) {
         if (reservation.kept()) {
             held.add(reservation.whileKept);
+            if (query != null) {
+                groups.count(reservation, query);
+            }
             schedule(reservation);
         }
     }
@@ -37,27 +45,45 @@ final class LeaseKeeper {
         return held.stream().map(AtomicReference::get).filter(Objects::nonNull).toList();
     }
 
+    /** Call it once none is kept, so that the record has their last renewals. */
+    void close() {
+        groups.disbandAll();
+    }
+
     /** Two thirds of the promise are left for retries. */
+    static long dueUs(long nowUs, long promisedUntilUs) {
+        return Math.min(nowUs + Math.max(LEAST_GAP_US, (promisedUntilUs - nowUs) / 3), promisedUntilUs);
+    }
+
     private void schedule(Reservation reservation) {
-        long nowUs = loop.micros();
-        long gapUs = Math.max(LEAST_GAP_US, (reservation.promisedUntilUs() - nowUs) / 3);
         AtomicReference<@Nullable Reservation> hold = reservation.whileKept;
-        alarms.by(Math.min(nowUs + gapUs, reservation.promisedUntilUs()), () -> ifKept(hold, this::renew));
+        alarms.by(dueUs(loop.micros(), reservation.promisedUntilUs()), () -> ifKept(hold, this::renew));
     }
 
     private void ifKept(AtomicReference<@Nullable Reservation> hold, Consumer<Reservation> action) {
         Reservation reservation = hold.get();
         if (reservation == null) {
-            held.remove(hold);
+            forget(hold);
         } else {
             action.accept(reservation);
         }
     }
 
+    private void forget(AtomicReference<@Nullable Reservation> hold) {
+        held.remove(hold);
+        groups.forget(hold);
+    }
+
     private void renew(Reservation reservation) {
+        if (!groups.tryToJoin(reservation)) {
+            renewAlone(reservation);
+        }
+    }
+
+    private void renewAlone(Reservation reservation) {
         if (!reservation.mayRun()) {
             reservation.loseAsLate();
-            held.remove(reservation.whileKept);
+            forget(reservation.whileKept);
             return;
         }
         long promisedUntilUs = reservation.promisedUntilUs();
@@ -91,7 +117,7 @@ final class LeaseKeeper {
         if (reservation.kept()) {
             schedule(reservation);
         } else {
-            held.remove(reservation.whileKept);
+            forget(reservation.whileKept);
         }
     }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Exchange;
+import dev.tollgate.model.GroupRenewal;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Speed;
 import java.io.IOException;
@@ -46,6 +47,9 @@ record Reply(int status, @Nullable Object body, String detail, double retryAfter
 
     /** Another ID's record or speed, as from a faulty proxy, counts as no reply. The ID is empty if any will do. */
     Reply about(String id) {
+        if (body instanceof GroupRenewal renewal) {
+            return renewal.group().endsWith(id) ? this : none("the reply is about another group");
+        }
         QueryRecord record = record();
         String named = body instanceof Speed speed ? speed.id() : record == null ? id : record.id();
         return id.isEmpty() || id.equals(named) ? this : none("the reply is about another ID");

@@ -339,6 +339,18 @@ public final class Reservation implements AutoCloseable {
         }
     }
 
+    /** Likewise. An answer that comes after the promise has ended revives nothing. */
+    void renewedInGroup(long askedUs, double remainingS, List<String> down) {
+        if (!mayRun()) {
+            loseAsLate();
+        } else if (down.equals(down())) {
+            promisedUntilUs = Math.max(promisedUntilUs, askedUs + (long) (remainingS * 1e6));
+        } else {
+            Lease last = requireNonNull(record.lease());
+            update(new QueryRecord(record.decision(), new Lease(last.state(), remainingS, down, null, last.line())), askedUs);
+        }
+    }
+
     void lose(String why) {
         if (whileKept.getAndSet(null) == null) {
             return;

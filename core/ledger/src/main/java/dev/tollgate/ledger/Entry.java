@@ -7,6 +7,7 @@ import dev.tollgate.model.Capability;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.GroupRound;
 import dev.tollgate.model.Problem;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.SpareNote;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Entry.Reject.class, name = "reject"),
     @JsonSubTypes.Type(value = Entry.Read.class, name = "read"),
     @JsonSubTypes.Type(value = Entry.Renew.class, name = "renew"),
+    @JsonSubTypes.Type(value = Entry.RenewGroup.class, name = "renew_group"),
     @JsonSubTypes.Type(value = Entry.Resume.class, name = "resume"),
     @JsonSubTypes.Type(value = Entry.Complete.class, name = "complete"),
     @JsonSubTypes.Type(value = Entry.Cancel.class, name = "cancel"),
@@ -98,6 +100,13 @@ public sealed interface Entry {
     record Read(String id) implements Entry {}
 
     record Renew(String id) implements Entry {}
+
+    /**
+     * Renews all of a group's leases. It is of {@link Capability#LEASE_GROUPS}.
+     *
+     * @param listsAll whether the outcome is to list all members, and not only those that the round adds
+     */
+    record RenewGroup(String name, GroupRound round, boolean listsAll) implements Entry {}
 
     /** Renews a lease, and makes this holder its only one. It is of feature level 2. */
     record Resume(String id, String holder) implements Entry {}

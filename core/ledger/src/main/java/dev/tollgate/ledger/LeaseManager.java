@@ -14,7 +14,9 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +59,7 @@ final class LeaseManager {
     void register(Handlers handlers) {
         handlers.on(Entry.Read.class, read -> read(read.id()));
         handlers.on(Entry.Renew.class, renew -> renew(renew.id()));
+        handlers.on(Entry.RenewGroup.class, this::renewGroup);
         handlers.on(Entry.Resume.class, resume -> resume(resume.id(), resume.holder()));
         handlers.on(Entry.Complete.class, this::complete);
         handlers.on(Entry.Pin.class, pin -> pin(pin.id(), pin.untilMs()));
@@ -194,6 +197,36 @@ final class LeaseManager {
             changed.add(held.stored());
         }
         return read(id);
+    }
+
+    private Outcome renewGroup(Entry.RenewGroup entry) {
+        LeaseGroup group =
+                accounts.shutOut() ? null : leases.groups().renew(entry.name(), entry.round(), this::live, this::joined);
+        if (group == null) {
+            return new Outcome.Refused("the round does not follow the group's last, or the cell is fenced");
+        }
+        boolean listsAll = entry.listsAll() || group.round == 1;
+        Stream<Leases.Held> listed = listsAll
+                ? group.members.values().stream()
+                : entry.round().add().stream().map(group.members::get).filter(Objects::nonNull);
+        Outcome.GroupRenewed renewed = new Outcome.GroupRenewed(
+                leases.remainingS(group.deadlineMs),
+                group.gone(),
+                listed.map(held -> (Decision.Admission) decided(held).decision()).toList(),
+                listsAll);
+        leases.groups().dissolveIfMostlyGone(group, renewed.gone().size());
+        return renewed;
+    }
+
+    /** It does what a renewal does besides, but spares the leader the news if that changes nothing. */
+    private void joined(Leases.Held held) {
+        Snapshot.HeldLease before = held.stored();
+        replaced.tryToRestOnShares(held);
+        takeUpOwnRate(held);
+        Snapshot.HeldLease after = held.stored();
+        if (!after.equals(before)) {
+            changed.add(after);
+        }
     }
 
     private void takeUpOwnRate(Leases.Held held) {

@@ -1,5 +1,7 @@
 package dev.tollgate.ledger;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.model.Lease;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,9 +18,14 @@ final class Leases {
     static final class Held {
         final String id;
         final Claims claims;
-        private final long lengthMs;
-        private @Nullable Long runLimitMs;
-        private long deadlineMs;
+        final long lengthMs;
+        @Nullable
+        Long runLimitMs;
+
+        /** A member of a group has no deadline of its own, and is in no ring. */
+        private @Nullable LeaseGroup group;
+
+        private long ownDeadlineMs;
         /** Its part of the sum. */
         private long digest;
 
@@ -49,12 +56,27 @@ final class Leases {
             this.runLimitMs = runLimitMs;
         }
 
+        long deadlineMs() {
+            return group == null ? ownDeadlineMs : group.deadlineMs;
+        }
+
+        boolean mayRunUntil(long untilMs) {
+            return runLimitMs == null || runLimitMs >= untilMs;
+        }
+
+        /** A member's leaves the deadline out, which moves though nobody touches the lease. */
+        private long freshDigest() {
+            return group == null
+                    ? Digests.ofLease(stored())
+                    : Digests.of(Digests.ofLease(stored().until(0)), group.name.hashCode());
+        }
+
         Snapshot.HeldLease stored() {
             return new Snapshot.HeldLease(
                     id,
                     claims,
                     lengthMs,
-                    deadlineMs,
+                    deadlineMs(),
                     pinnedMs,
                     onShare,
                     resumption,
@@ -68,6 +90,8 @@ final class Leases {
     private final Map<String, Held> byId = new HashMap<>();
     /** The first of each ring. The order within it counts too, so that every replica expires the same leases first. */
     private final TreeMap<Long, Held> byDeadline = new TreeMap<>();
+
+    private final LeaseGroups groups = new LeaseGroups(this);
 
     /** Those that were handed out in this batch. No other can have changed. */
     private Set<Held> touched = new HashSet<>();
@@ -89,18 +113,22 @@ final class Leases {
             schedule(held, stored.deadlineMs());
             setDigest(held, Digests.ofLease(stored));
         }
+        if (snapshot.queries().groups() != null) {
+            snapshot.queries().groups().forEach(groups::restore);
+            endBatch();
+        }
     }
 
     void endBatch() {
         for (Held held : touched) {
-            setDigest(held, byId.containsKey(held.id) ? Digests.ofLease(held.stored()) : 0);
+            setDigest(held, byId.containsKey(held.id) ? held.freshDigest() : 0);
         }
         touched = new HashSet<>();
     }
 
     /** As of the last batch's end. */
     long digest() {
-        return Digests.of(clockMs, sumOfDigests);
+        return Digests.of(clockMs, sumOfDigests + groups.digest());
     }
 
     private void setDigest(Held held, long digest) {
@@ -151,14 +179,42 @@ final class Leases {
 
     /** False if it was to end by then anyway. */
     boolean letRunOut(Held held) {
+        if (held.group != null) { // A group orders its members by their limits.
+            unschedule(held);
+            schedule(held, held.ownDeadlineMs);
+        }
         long limitMs = fullDeadline(held);
         boolean sooner = held.runLimitMs == null || limitMs < held.runLimitMs;
         held.runLimitMs = limitMs;
         return sooner;
     }
 
+    LeaseGroups groups() {
+        return groups;
+    }
+
+    void join(Held held, LeaseGroup group) {
+        unschedule(held);
+        held.ownDeadlineMs = 0;
+        held.group = group;
+        group.add(held);
+    }
+
+    /** It keeps the deadline that it had as a member. */
+    void leave(Held member) {
+        detach(member, requireNonNull(member.group));
+        schedule(member, member.ownDeadlineMs);
+        touched.add(member);
+    }
+
+    private static void detach(Held member, LeaseGroup group) {
+        group.remove(member);
+        member.group = null;
+        member.ownDeadlineMs = group.deadlineMs;
+    }
+
     void pin(Held held, long untilMs) {
-        held.pinnedMs = Math.max(held.pinnedMs, Math.min(untilMs, held.deadlineMs));
+        held.pinnedMs = Math.max(held.pinnedMs, Math.min(untilMs, held.deadlineMs()));
     }
 
     void remove(Held held) {
@@ -171,19 +227,26 @@ final class Leases {
     }
 
     boolean overdue(Held held) {
-        return held.deadlineMs <= clockMs;
+        return held.deadlineMs() <= clockMs;
     }
 
     @Nullable
     Held firstOverdue() {
-        Map.Entry<Long, Held> first = byDeadline.firstEntry();
-        return first == null || first.getKey() > clockMs ? null : find(first.getValue().id);
+        do {
+            Map.Entry<Long, Held> first = byDeadline.firstEntry();
+            if (first != null && first.getKey() <= clockMs) {
+                return find(first.getValue().id);
+            }
+        } while (groups.dissolveFirstOverdue());
+        return null;
     }
 
     /** The next tick may count time from before the holder asked, so one tick is never promised. */
+    double remainingS(long deadlineMs) {
+        return (long) (Math.max(0, deadlineMs - clockMs - Ledger.MAX_TICK_MS) * (1 - Ledger.HOLDER_CLOCK_ERROR)) / 1000.0;
+    }
+
     Lease view(Held held) {
-        long safeMs =
-                (long) (Math.max(0, held.deadlineMs - clockMs - Ledger.MAX_TICK_MS) * (1 - Ledger.HOLDER_CLOCK_ERROR));
         Snapshot.Resumption last = held.resumption;
         Lease.Resumed resumed = last == null
                 ? null
@@ -192,14 +255,14 @@ final class Leases {
         Double claimedUsd =
                 held.transfer == null || held.transfer.claims() == null ? null : held.transfer.claimedMicroUsd() / 1e6;
         return new Lease(
-                Lease.State.HELD, safeMs / 1000.0, List.of(), resumed, line == null ? null : line.view(), claimedUsd);
+                Lease.State.HELD, remainingS(held.deadlineMs()), List.of(), resumed, line == null ? null : line.view(), claimedUsd);
     }
 
     List<Snapshot.HeldLease> stored() {
         return inOrder().map(Held::stored).toList();
     }
 
-    /** In the order in which they would expire. */
+    /** In the order of {@link Snapshot#leases}. */
     List<Held> all() {
         List<Held> all = inOrder().toList();
         touched.addAll(all);
@@ -207,18 +270,24 @@ final class Leases {
     }
 
     private Stream<Held> inOrder() {
-        return byDeadline.values().stream()
+        Stream<Held> scheduled = byDeadline.values().stream()
                 .flatMap(first -> Stream.concat(
                         Stream.of(first), Stream.iterate(first.later, held -> held != first, held -> held.later)));
+        return Stream.concat(scheduled, groups.members());
+    }
+
+    /** Of a lease of that length that is granted or renewed now. */
+    long deadlineFor(long lengthMs) {
+        return clockMs + lengthMs + Ledger.MAX_TICK_MS;
     }
 
     private long fullDeadline(Held held) {
-        long deadlineMs = clockMs + held.lengthMs + Ledger.MAX_TICK_MS;
+        long deadlineMs = deadlineFor(held.lengthMs);
         return held.runLimitMs == null ? deadlineMs : Math.min(deadlineMs, held.runLimitMs);
     }
 
     private void schedule(Held held, long deadlineMs) {
-        held.deadlineMs = deadlineMs;
+        held.ownDeadlineMs = deadlineMs;
         Held first = byDeadline.putIfAbsent(deadlineMs, held);
         if (first != null) {
             held.earlier = first.earlier;
@@ -229,10 +298,16 @@ final class Leases {
     }
 
     private void unschedule(Held held) {
+        LeaseGroup group = held.group;
+        if (group != null) {
+            detach(held, group);
+            groups.lost(group, held.id);
+            return;
+        }
         if (held.later == held) {
-            byDeadline.remove(held.deadlineMs);
+            byDeadline.remove(held.ownDeadlineMs);
         } else {
-            byDeadline.replace(held.deadlineMs, held, held.later);
+            byDeadline.replace(held.ownDeadlineMs, held, held.later);
         }
         held.earlier.later = held.later;
         held.later.earlier = held.earlier;

@@ -1,8 +1,10 @@
 package dev.tollgate.ledger;
 
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What applying one entry gave. */
@@ -31,4 +33,13 @@ public sealed interface Outcome {
      * @param first whether this entry made the decision
      */
     record Found(@Nullable Query query, QueryRecord record, boolean first) implements Outcome {}
+
+    /**
+     * A group's members, which the ledger keeps for {@code remainingS}.
+     *
+     * @param gone the IDs that were added and not dropped, but are no members
+     * @param members all of them if {@code listsAll}, and otherwise those that the round adds, even if it is a repeat
+     */
+    record GroupRenewed(double remainingS, List<String> gone, List<Decision.Admission> members, boolean listsAll)
+            implements Outcome {}
 }

@@ -70,7 +70,8 @@ final class QueryManager {
                 accounts.provenDate(),
                 leaseManager.awaitedReports().stored(),
                 spare.stored(),
-                coreHours.stored());
+                coreHours.stored(),
+                leaseManager.leases().groups().stored());
     }
 
     SpareBook spare() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * All of a ledger but its history. It is a stored format, in which the sections' fields all stand at the top level. The
  * leases' three fields have no record of their own, since Jackson buffers what it unwraps, and there may be millions.
  *
- * @param leases in the order in which they would expire
+ * @param leases in the order in which they would expire, and then the members of groups
  */
 public record Snapshot(
         @JsonUnwrapped LogSection log,
@@ -88,11 +88,22 @@ public record Snapshot(
             @Nullable ProvenDate provenDate,
             @Nullable List<Long> awaitedReports,
             SpareBook.@Nullable Stored spare,
-            CoreHourTabs.@Nullable Stored coreHours) {
+            CoreHourTabs.@Nullable Stored coreHours,
+            @Nullable List<StoredGroup> groups) {
         public QuerySection {
             spent = requireNonNullElseGet(spent, List::of);
         }
     }
+
+    /** A {@link LeaseGroup}. Its members are among the leases, with its deadline. */
+    public record StoredGroup(
+            String name,
+            long round,
+            long changes,
+            long lengthMs,
+            long deadlineMs,
+            List<String> members,
+            List<String> gone) {}
 
     /**
      * One live reservation.
@@ -345,7 +356,7 @@ public record Snapshot(
                         fences.dateMs(),
                         custody,
                         GuaranteeRaise.knownUnder(estate, List.of())),
-                new QuerySection(List.of(), 0, null, null, null, null),
+                new QuerySection(List.of(), 0, null, null, null, null, null),
                 new Loans(estate).counters(),
                 0,
                 List.of(),

@@ -136,8 +136,12 @@ public enum Capability {
 
     /** Sites have memory, GPUs and the like, which inputs ask for, placements reserve and tenants have quotas on. */
     NAMED_RESOURCES(FeatureLevel.FIVE),
+
     /** A leader tells a node when a query has begun to wait, so that the node can throttle those that have not. */
     STATED_WAITS(FeatureLevel.FIVE),
+
+    /** A holder renews many leases in one request and one record. */
+    LEASE_GROUPS(FeatureLevel.FIVE),
 
     /** A cell may remove a voter, and add a standby in its place. */
     STANDBYS(FeatureLevel.FIVE),

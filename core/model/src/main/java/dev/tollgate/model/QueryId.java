@@ -17,7 +17,7 @@ public final class QueryId {
         return check("id", value);
     }
 
-    static String check(String field, @Nullable String value) {
+    public static String check(String field, @Nullable String value) {
         String id = Require.present(field, value);
         int at = id.indexOf('@');
         boolean valid = at < 0

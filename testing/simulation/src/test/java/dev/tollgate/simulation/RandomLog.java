@@ -21,6 +21,7 @@ import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.GroupRound;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
@@ -37,6 +38,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
@@ -56,6 +58,7 @@ final class RandomLog {
     private final int highestLevel;
     private long dateMs = 1_801_400_000_000L;
     private List<String> held = List.of();
+    private List<Snapshot.StoredGroup> groups = List.of();
     private String absentId = "none";
     private long stamp;
     private long epoch;
@@ -76,7 +79,9 @@ final class RandomLog {
             seq = 0;
             return Batch.opening(++epoch, dateMs);
         }
-        held = ledger.snapshot().leases().stream().map(Snapshot.HeldLease::id).toList();
+        Snapshot snapshot = ledger.snapshot();
+        groups = Objects.requireNonNullElse(snapshot.queries().groups(), List.of());
+        held = snapshot.leases().stream().map(Snapshot.HeldLease::id).toList();
         queries.removeIf(earlier -> !held.contains(earlier.id()) && oneIn(10));
         return new Batch(epoch, ++seq, dateMs, entries(ledger.books()));
     }
@@ -193,6 +198,9 @@ final class RandomLog {
         if (books.estate().has(Capability.METERED_SPARE) && oneIn(5)) {
             return oneIn(2) ? noteSpare(id) : countCoreHours(books.estate());
         }
+        if (books.estate().has(Capability.LEASE_GROUPS) && !held.isEmpty() && oneIn(3)) {
+            return groupRound(id);
+        }
         return switch (random.nextInt(10)) {
             case 0 -> new Entry.Pin(id, books.clockMs() + random.nextInt(9000));
             case 1, 2 -> new Entry.Resume(id, pick(HOLDERS.subList(0, 3)));
@@ -215,6 +223,20 @@ final class RandomLog {
                 ? new Entry.CountCoreHours(Claims.NONE, List.of())
                 : new Entry.CountCoreHours(
                         Claims.of(budget, random.nextInt(1_000_000)), oneIn(2) ? List.of(budget) : List.of());
+    }
+
+    /** Mostly the next round of one of two groups. Leases of many lengths are added, of which only some can join. */
+    private Entry groupRound(String any) {
+        String name = pick(List.of("g", "h"));
+        Snapshot.StoredGroup group = groups.stream().filter(one -> one.name().equals(name)).findAny().orElse(null);
+        long round = (group == null ? 0 : group.round()) + (oneIn(10) ? 2 : 1);
+        double leaseS = group != null ? group.lengthMs() / 1000.0 : pick(queries).leaseS();
+        List<String> add = queries.stream()
+                .filter(query -> (query.leaseS() == leaseS && held.contains(query.id())) || (query.id().equals(any) && oneIn(4)))
+                .map(Query::id)
+                .toList();
+        List<String> drop = group == null || oneIn(3) ? List.of(any) : group.gone();
+        return new Entry.RenewGroup(name, new GroupRound(round, add, drop), oneIn(2));
     }
 
     private Entry admit(Estate estate) {

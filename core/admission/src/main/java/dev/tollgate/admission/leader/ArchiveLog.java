@@ -29,7 +29,7 @@ final class ArchiveLog {
         LedgerView ledger = context.states().ledger();
         if (!toldOfBinding && ledger.progress().archived() != null) {
             toldOfBinding = true;
-            long leftMs = Math.max(0, context.leases().lastDeadlineMs() - ledger.clockMs());
+            long leftMs = Math.max(0, context.leases().lastDeadlineMs(ledger.clockMs()) - ledger.clockMs());
             context.outbox().boundByGrace((int) Math.ceil(leftMs / 1000.0));
         }
     }

@@ -59,6 +59,12 @@ final class LoanCover {
         return safeS * (1 - Ledger.HOLDER_CLOCK_ERROR);
     }
 
+    /** No promise outlasts the grace after which a cell with an archive may be restored elsewhere. In whole milliseconds. */
+    double withinGraceS(double seconds) {
+        double graceS = Jurisdiction.graceLeftS(states.ledger(), context.outbox()) * (1 - Ledger.HOLDER_CLOCK_ERROR);
+        return Math.floor(Math.min(seconds, graceS) * 1000) / 1000;
+    }
+
     private static double secondsBetween(long from, long until) {
         return (until - from) / (double) Timeline.SECOND;
     }

@@ -53,6 +53,10 @@ public final class RestoredIds {
         if (restore == null || estate.latestGenerationOf(home) != states.cell()) {
             return false;
         }
+        if (request instanceof Request.RenewGroup) {
+            reply.accept(LEASE_FROZEN);
+            return true;
+        }
         // Without a commit, a deposed leader would go by its old lease time, and show an expired lease as held.
         context.proposals().add(new Entry.Barrier(), new Proposals.Listener() {
             @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.Run;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Snapshot.ReplacedLease;
@@ -19,10 +20,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The leader's copy of the committed leases, since the ledger belongs to another thread. */
+/**
+ * The leader's copy of the committed leases, since the ledger belongs to another thread. A group's renewal moves its members'
+ * deadlines in the ledger only, so here a short lease's may be too early.
+ */
 public final class LiveLeases {
     /** What the ledger and the leader hold for an ordinary replaced lease. 0.4.0 counted the same, so what it admitted still fits. */
     private static final long REPLACED_LEASE_BYTES = 1000;
@@ -60,12 +65,17 @@ public final class LiveLeases {
         return Collections.unmodifiableCollection(byId.values());
     }
 
-    /** The lease time by which all have run out unless they are renewed, the replaced ones too. */
-    public long lastDeadlineMs() {
-        return Stream.concat(byId.values().stream(), replaced.values().stream().map(ReplacedLease::lease))
-                .mapToLong(HeldLease::deadlineMs)
+    /** A lease time by which all have run out unless they are renewed, the replaced ones too. */
+    public long lastDeadlineMs(long clockMs) {
+        return LongStream.concat(
+                        byId.values().stream().mapToLong(lease -> latestDeadlineMs(lease, clockMs)),
+                        replaced.values().stream().mapToLong(old -> old.lease().deadlineMs()))
                 .max()
                 .orElse(0);
+    }
+
+    private static long latestDeadlineMs(HeldLease lease, long clockMs) {
+        return Pins.mayBeNeededBy(lease) ? lease.deadlineMs() : clockMs + lease.lengthMs() + Ledger.MAX_TICK_MS;
     }
 
     public Pins pins() {

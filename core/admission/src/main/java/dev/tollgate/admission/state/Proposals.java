@@ -172,6 +172,9 @@ public final class Proposals {
         if (entry instanceof Entry.Complete complete) {
             return 1 + (int) (Footprint.of(complete.actual()) >> 10);
         }
+        if (entry instanceof Entry.RenewGroup renewal) {
+            return 1 + (int) (renewal.round().bytes() >> 8);
+        }
         return entry instanceof Entry.Reject reject ? weight(reject.query()) : 1;
     }
 

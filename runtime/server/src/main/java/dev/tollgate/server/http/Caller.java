@@ -23,7 +23,7 @@ record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory, String
         checkOwns("id", id);
     }
 
-    private void checkOwns(String field, String id) {
+    void checkOwns(String field, String id) {
         if (!actsForAll() && !ownerOf(id).equals(tenant)) {
             throw new HttpRefusal(
                     403, field, "is not an ID of the tenant " + tenant + ". Begin it with '" + tenant + ":'.");

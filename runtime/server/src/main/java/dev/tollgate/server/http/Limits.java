@@ -4,6 +4,9 @@ package dev.tollgate.server.http;
 final class Limits {
     static final int QUERY_BYTES = 1 << 20;
     static final int LARGE_BODY_BYTES = 16 << 20;
+    /** Holds as many of the longest IDs as a round may add and drop. */
+    static final int GROUP_ROUND_BYTES = 2 << 20;
+
     static final int BATCH_OPS = 10_000;
     static final int PAGE_EVENTS = 10_000;
     static final int DEFAULT_PAGE_EVENTS = 1000;

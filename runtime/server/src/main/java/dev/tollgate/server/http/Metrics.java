@@ -2,6 +2,8 @@ package dev.tollgate.server.http;
 
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Exchange;
+import dev.tollgate.model.GroupRenewal;
+import dev.tollgate.model.GroupRound;
 import dev.tollgate.model.QueryRecord;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
@@ -32,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 /** What a node counts, in Prometheus' text form. */
 public final class Metrics {
     private static final String PREFIX = "tollgate_";
+    private static final String ROUND = "renew_group";
 
     private final PrometheusRegistry registry = new PrometheusRegistry();
     private final Supplier<CompletableFuture<List<MetricSnapshot>>> cellFigures;
@@ -39,6 +42,8 @@ public final class Metrics {
     private final Counter operations = counter("operations", "Ops answered, alone or in batches", "op", "status");
     private final Counter decisions =
             counter("decisions", "Decisions given to this node's clients, repeats included", "decision", "reason");
+    private final Counter groupChanges = counter(
+            "group_leases", "Leases that rounds of groups have added, dropped or not renewed", "change");
     private final Histogram seconds = Histogram.builder()
             .name(PREFIX + "operation_seconds")
             .help("From an op's arrival at this node to its answer")
@@ -102,6 +107,16 @@ public final class Metrics {
         if (kind == Exchange.Op.SUBMIT && response.status() == 200 && response.body() instanceof QueryRecord record) {
             String reason = record.decision() instanceof Decision.Rejection rejection ? rejection.reason() : "";
             cached(byReason, reason, this::seriesOfReason).inc();
+        }
+    }
+
+    void countRound(GroupRound round, Response response, long nanos) {
+        operations.labelValues(ROUND, Integer.toString(response.status())).inc();
+        seconds.labelValues(ROUND).observe(nanos / 1e9);
+        if (response.body() instanceof GroupRenewal renewal) {
+            groupChanges.labelValues("added").inc(round.add().size());
+            groupChanges.labelValues("dropped").inc(round.drop().size());
+            groupChanges.labelValues("not_renewed").inc(renewal.notRenewed().size());
         }
     }
 

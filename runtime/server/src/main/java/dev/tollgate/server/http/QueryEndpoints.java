@@ -16,6 +16,7 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Allowances;
 import dev.tollgate.model.Capability;
+import dev.tollgate.model.GroupRound;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
@@ -104,6 +105,12 @@ final class QueryEndpoints {
                         .carrying(LEASES),
                 endpoint("POST", "/v1/queries/{id}/complete", this::complete).carrying(LEASES),
                 endpoint("POST", "/v1/queries/{id}/cancel", this::cancel).carrying(LEASES),
+                new Endpoint(
+                        "POST",
+                        "/v1/groups/{group}/renew",
+                        Authenticator.Access.QUERIES,
+                        Limits.GROUP_ROUND_BYTES,
+                        this::renewGroup).carrying(LEASES),
                 endpoint("POST", "/v1/quote", this::quote),
                 new Endpoint(
                                 "POST",
@@ -249,6 +256,20 @@ final class QueryEndpoints {
         String holder = Json.parse(exchange.body(), Resumption.class).holder();
         Deadline deadline = exchange.deadline();
         askHome(id, new Request.Resume(id, holder, deadline.remainingMs()), deadline, exchange::respond);
+    }
+
+    /** A tenant's groups have names of their own, as its queries have, and take only its IDs. */
+    private void renewGroup(HttpExchange exchange) {
+        Caller caller = exchange.caller();
+        String name = caller.ownId(QueryId.check("group", exchange.variable()));
+        GroupRound round = Json.parse(exchange.body(), GroupRound.class);
+        round.add().forEach(id -> caller.checkOwns("add", id));
+        Capability.LEASE_GROUPS.requireFor("group", cluster.estate().charter().featureLevel());
+        long startNanos = System.nanoTime();
+        askHome(name, new Request.RenewGroup(name, round), exchange.deadline(), response -> {
+            metrics.countRound(round, response, System.nanoTime() - startNanos);
+            exchange.visit().respond(response, true);
+        });
     }
 
     /** A relay has no token of its own, so it sends its reader's. A holder that claims by itself only shuts its own relay out. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Footprint;
+import dev.tollgate.model.GroupRenewal;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
@@ -45,6 +46,8 @@ record Response(int status, Object body, int pauseS) {
     long footprint() {
         if (body instanceof QueryRecord record) {
             return Footprint.of(record.decision());
+        } else if (body instanceof GroupRenewal renewal) {
+            return renewal.bytes();
         } else if (body instanceof Decision decision) {
             return Footprint.of(decision);
         }
@@ -84,6 +87,13 @@ record Response(int status, Object body, int pauseS) {
             return new Response(202, new Pending(pending.id(), "pending"));
         } else if (answer instanceof Answer.Quoted quoted) {
             return ok(quoted.decision());
+        } else if (answer instanceof Answer.GroupRenewed renewed) {
+            return ok(renewed.renewal());
+        } else if (answer instanceof Answer.GroupUnknown) {
+            return problem(
+                    409,
+                    "round",
+                    "does not follow the group's last, or the group has ended. Nothing was renewed. Add the leases to a group with a new name, in its round 1.");
         } else if (answer instanceof Answer.Allowed allowed) {
             return ok(allowed.grant());
         } else if (answer instanceof Answer.NotAllowed refused) {

@@ -37,6 +37,9 @@ final class BulkyMessages {
     }
 
     private static long footprint(Request request) {
+        if (request instanceof Request.RenewGroup renewal) {
+            return renewal.round().bytes();
+        }
         return request instanceof Request.Complete complete
                 ? Footprint.of(complete.actual())
                 : Footprint.of(queryOf(request));
@@ -76,6 +79,8 @@ final class BulkyMessages {
             return Footprint.of(recorded.record().decision());
         } else if (answer instanceof Answer.Conflict conflict) {
             return Footprint.of(conflict.record().decision());
+        } else if (answer instanceof Answer.GroupRenewed renewed) {
+            return renewed.renewal().bytes();
         } else if (answer instanceof Answer.Quoted quoted) {
             return Footprint.of(quoted.decision());
         } else if (answer instanceof Answer.Asked asked) {

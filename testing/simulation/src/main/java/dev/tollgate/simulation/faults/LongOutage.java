@@ -11,6 +11,7 @@ import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -34,8 +35,12 @@ final class LongOutage {
         scheduler = world.scheduler();
     }
 
-    /** Returns once it has undone all that it did, and whether there were cells enough to do anything. */
-    boolean strike(Operator operator) {
+    /**
+     * Returns once it has undone all that it did, and whether there were cells enough to do anything.
+     *
+     * @param alongside starts further traffic, which is to end at the time that it is given
+     */
+    boolean strike(Operator operator, LongConsumer alongside) {
         List<ReplicaGroup> running =
                 world.groups().stream().filter(group -> !group.isStopped()).toList();
         if (running.size() < 2) {
@@ -45,6 +50,7 @@ final class LongOutage {
         long startsAt = scheduler.now() + dice.span(1, 8);
         long returnsAt = startsAt + (dice.chance(0.5) ? dice.span(84, 95) : dice.span(95, 150));
         endsAt = returnsAt + dice.span(0.1, 12);
+        alongside.accept(endsAt);
         long[][] busy = {{scheduler.now(), startsAt}, {startsAt, endsAt}, {returnsAt - 3 * Scheduler.SECOND, endsAt}};
         for (long[] span : busy) {
             sometimes(dice.between(4, 16), span, () -> hold(operator.known()));
