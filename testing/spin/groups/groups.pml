@@ -8,8 +8,8 @@
  *   - a request never extends anything once a later round of its group has been applied;
  *   - an answer promises only leases that are held, and for no longer than the ledger and the loan keep them.
  *
- * LOAN, LATE and CARELESS add the loan, the late requests and a holder that breaks the rules. With NAMES=2, a holder whose
- * group has ended starts another.
+ * LOAN and LATE add the loan and the late requests. With NAMES=2, a holder whose group has ended starts another. Two holders
+ * each break one rule: an IMPATIENT one moves on with no answer, and a FICKLE one changes a round that it repeats.
  *
  * An answer is heard at once or never. A late one promises no more, since a promise counts from the request.
  */
@@ -218,9 +218,10 @@ active proctype world() {
   ABOUT(2)
 #endif
   :: d_step { open.round == 0 && answered < ROUNDS && name < NAMES -> ask(answered + 1) }
-#ifdef CARELESS
-  /* A careless holder moves on with no answer, or changes a round that it repeats. */
+#ifdef IMPATIENT
   :: d_step { open.round > 0 && open.round < ROUNDS -> ask(open.round + 1) }
+#endif
+#ifdef FICKLE
   :: d_step { open.round > 1 -> open.drop = open.drop | (stated & ~kept); stated = stated & kept;
               open.add = open.add & kept; open.kept = stated }
 #endif

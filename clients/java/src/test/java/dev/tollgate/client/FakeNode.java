@@ -3,6 +3,7 @@ package dev.tollgate.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.GroupRound;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.QueryRecord;
@@ -52,6 +53,7 @@ final class FakeNode {
     final List<JsonNode> actuals = Collections.synchronizedList(new ArrayList<>());
 
     volatile BiFunction<String, String, Future<Answer>> script = (op, id) -> held(id, 30);
+    volatile BiFunction<String, GroupRound, Future<Answer>> groups = (name, round) -> problem(404, 0);
     volatile Supplier<Future<Answer>> health = () -> problem(200, 0);
     volatile boolean paused;
     volatile boolean dead;
@@ -112,6 +114,8 @@ final class FakeNode {
             respond(responder, problem(200, 0));
         } else if (path[1].equals("health")) {
             respond(responder, health.get());
+        } else if (path[2].equals("groups")) {
+            respond(responder, groups.apply(path[3], Json.parse(request.body(), GroupRound.class)));
         } else if (path[2].equals("batch")) {
             batch(responder, Json.parseReply(request.body(), JsonNode.class).get("ops"));
         } else {

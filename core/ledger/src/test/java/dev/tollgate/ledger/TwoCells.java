@@ -36,13 +36,13 @@ final class TwoCells {
         ledger.apply(Batch.opening(1, 0));
     }
 
-    static Entry.Admit admit(String id, String site, int cores, double leaseS, String replaces, double usd) {
+    static Entry.Admit admit(String id, String site, double cores, double leaseS, String replaces, double usd) {
         Query query = Query.of(id, 10, List.of(Input.of(List.of(site), 1, cores)))
                 .withLeaseS(leaseS)
                 .withReplaces(replaces);
         Placement placement = new Placement(
                 List.of(new Placement.Part(0, 1, site, List.of(site), List.of(site))),
-                new Placement.Reserved(Map.of(site, cores * 1000L), Map.of()),
+                new Placement.Reserved(Map.of(site, Math.round(cores * 1000)), Map.of()),
                 usd);
         return new Entry.Admit(query, new Decision.Admission(id, placement, 0, 1));
     }
@@ -55,9 +55,12 @@ final class TwoCells {
                 .get(0);
     }
 
+    void applyAll(List<Entry> entries) {
+        ledger.apply(new Batch(1, ++seq, dateMs, entries));
+    }
+
     void pass(double seconds) {
-        List<Entry> ticks = Collections.nCopies((int) (seconds * 4), new Entry.Tick(Ledger.MAX_TICK_MS));
-        ledger.apply(new Batch(1, ++seq, dateMs, ticks));
+        applyAll(Collections.nCopies((int) (seconds * 4), new Entry.Tick(Ledger.MAX_TICK_MS)));
     }
 
     Estate estate() {

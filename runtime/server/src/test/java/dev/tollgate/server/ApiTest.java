@@ -75,6 +75,27 @@ class ApiTest {
     }
 
     @Test
+    void aGroupIsRenewedAtAnyNode() {
+        String path = "/v1/groups/g+1@fra/renew";
+        for (int member = 0; member < 3; member++) {
+            assertThat(fra.put("/v1/queries/member" + member + "@fra", query("")).at("/decision"))
+                    .isEqualTo("admit");
+        }
+        Reply first = iad.post(path, "{\"round\": 1, \"add\": [\"member0@fra\", \"member1@fra\", \"member2@fra\"]}");
+        assertThat(first.json().get("remaining_s").asDouble()).isGreaterThan(29);
+        assertThat(first.json().get("not_renewed")).isEmpty();
+        fra.post("/v1/queries/member0@fra/cancel", "");
+        assertThat(eu.post(path, "{\"round\": 2}").at("/not_renewed/0")).isEqualTo("member0@fra");
+        assertThat(iad.post(path, "{\"round\": 4}").status()).isEqualTo(409);
+        assertThat(fra.post(path, "{}").status()).isEqualTo(400);
+        assertThat(fra.post(path, "{\"round\": 3, \"drop\": [null]}").status()).isEqualTo(400);
+        assertThat(fra.post(path, "{\"round\": 3, \"add\": [\"a b\"]}").at("/field")).isEqualTo("add");
+        assertThat(fra.post("/v1/groups/g@nowhere/renew", "{\"round\": 1}").status()).isEqualTo(400);
+        fra.post("/v1/queries/member1@fra/cancel", "");
+        fra.post("/v1/queries/member2@fra/cancel", "");
+    }
+
+    @Test
     void aSitesAllowanceGoesToOneRunOfItsRelayAtAnyNode() {
         String path = "/v1/queries/claimed@fra";
         String claim = "{\"site\": \"iad\", \"run\": -9007199254740993, \"scale\": 1}";

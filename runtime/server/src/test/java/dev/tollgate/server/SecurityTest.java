@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.transport.Address;
@@ -101,6 +102,23 @@ class SecurityTest {
         assertThat(((Request.Submit) held.request()).query().tenant()).isEqualTo("a");
         held.reply().accept(ScriptedReplica.admission("a:q@fra"));
         assertThat(reply.get().status()).isEqualTo(200);
+    }
+
+    @Test
+    void aTenantsGroupsAreItsOwnAndTakeOnlyItsIds() throws Exception {
+        String token = Tokens.add(tokens, "a", Set.of(Grant.QUERIES), "a");
+        Calls tenant = startSecured().with("Authorization", "Bearer " + token);
+        var refused = tenant.post("/v1/groups/g@fra/renew", "{\"round\": 1, \"add\": [\"a:q@fra\", \"b:q@fra\"]}");
+        assertThat(refused.status()).isEqualTo(403);
+        assertThat(refused.at("/field")).isEqualTo("add");
+        assertThat(leader.requests).hasValue(0);
+
+        leader.holds = request -> true;
+        var reply = tenant.send("POST", "/v1/groups/b:g@fra/renew", "{\"round\": 2}");
+        ScriptedReplica.Held held = leader.held.take();
+        assertThat(((Request.RenewGroup) held.request()).id()).isEqualTo("a:b:g@fra");
+        held.reply().accept(new Answer.GroupUnknown());
+        assertThat(reply.get().status()).isEqualTo(409);
     }
 
     @Test

@@ -21,8 +21,10 @@ import org.jspecify.annotations.Nullable;
  * join. Others end, resume, replace and renew their leases, and take them into groups of their own.
  */
 final class GroupHolders {
-    /** Groups change the rest of a seed's run, so earlier seeds have them only at their ends. */
-    static final long FIRST_SEED_WITH_FAULTS = 6_000_000;
+    static final long FIRST_SEED = 6_000_000;
+
+    /** These have nested tenants, and so {@code max_run_s}. */
+    private static final long FIRST_NESTED_SEED = 1_800_000;
 
     private static final long RESEND = 400 * Scheduler.MILLISECOND;
 
@@ -41,6 +43,11 @@ final class GroupHolders {
         this.known = known;
         this.count = count;
         scheduler = world.scheduler();
+    }
+
+    /** Groups change the rest of a seed's run, so other seeds have them only at their ends. */
+    static boolean areInTheFaultsOf(long seed) {
+        return seed / 1_000_000 == FIRST_SEED / 1_000_000 || seed / 100_000 == FIRST_NESTED_SEED / 100_000;
     }
 
     /** Starts a few, which submit and renew until then. */

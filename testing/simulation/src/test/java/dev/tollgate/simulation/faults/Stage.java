@@ -16,6 +16,7 @@ import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.replay.world.Watchers;
 import dev.tollgate.replay.world.World;
 import dev.tollgate.simulation.ThreeContinents;
+import dev.tollgate.simulation.invariants.GroupAnswers;
 import dev.tollgate.simulation.invariants.Invariant;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,7 @@ final class Stage {
                 .filter(one -> checker.isInstance(one) || one instanceof Invariant.Bookkeeper)
                 .toList();
         watchers.addAll(invariants);
+        watchers.add(new GroupAnswers(invariants));
         watchers.add(new Watcher() {
             @Override
             public void recorded(int cell, Event event) {
