@@ -11,6 +11,7 @@ import java.util.List;
  * @param replaced the leases that ended in this batch and still keep their room; for an opening, all that do
  * @param vacated the IDs of the replaced leases that have given their room up
  * @param stops the queries that were stopped in this batch; for an opening, all that the ledger keeps
+ * @param groups for an opening, the names of all groups of leases
  */
 public record Applied(
         long epoch,
@@ -20,6 +21,7 @@ public record Applied(
         List<Decided> released,
         List<Snapshot.ReplacedLease> replaced,
         List<String> vacated,
+        List<String> groups,
         LedgerView books,
         PriceNotes notes,
         List<SpareBook.Stop> stops,

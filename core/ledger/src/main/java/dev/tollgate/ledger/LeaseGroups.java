@@ -121,6 +121,10 @@ final class LeaseGroups {
         return sumOfDigests;
     }
 
+    List<String> names() {
+        return byDeadline.stream().map(group -> group.name).toList();
+    }
+
     Stream<Leases.Held> members() {
         return byDeadline.stream().flatMap(group -> group.members.values().stream());
     }

@@ -65,7 +65,7 @@ final class Triage {
     void add(Inbox.Call call, Standing leader, long nowMs) {
         Request request = call.request();
         String id = request instanceof Request.OfId about ? about.id() : null;
-        Rank rank = id != null && !leader.holdsLease(id)
+        Rank rank = id != null && !leader.holdsLease(request instanceof Request.Renewal renewal ? renewal.witness() : id)
                 ? aboutOtherIds
                 : request instanceof Request.Renewal ? renewals : aboutLeases;
         String owner = id == null ? "" : QueryId.ownerOf(id);

@@ -46,23 +46,49 @@ public final class GroupRenewals {
     private final LoanCover cover;
     private final DownResources down;
     private final Suspects suspects;
+
+    /** By group, the one that was renewed longest ago first. */
+    private final Map<String, Long> renewedAt = new LinkedHashMap<>();
+
     private List<Waiter> waiters = new ArrayList<>();
 
-    public GroupRenewals(LeaderContext context, CellLoans loans, Promises promises) {
+    public GroupRenewals(LeaderContext context, CellLoans loans, Promises promises, List<String> groups) {
         this.context = context;
         this.loans = loans;
         time = context.time();
         cover = promises.cover();
         down = promises.down();
         suspects = new Suspects(context, loans, down);
+        groups.forEach(this::noteRenewed);
         loans.listen(() -> time.at(time.now(), this::wake));
     }
 
     public void register(Parts parts) {
         parts.serve(Request.RenewGroup.class, this::renew);
         parts.at(Parts.Moment.SWEEP, this::wake);
-        parts.at(Parts.Moment.SWEEP, suspects::forgetIdleGroups);
+        parts.at(Parts.Moment.SWEEP, this::forgetIdleGroups);
         parts.at(Parts.Moment.RESIGNATION, this::resign);
+    }
+
+    /** It may say so for up to a minute after the group has ended. */
+    public boolean knows(String group) {
+        return renewedAt.containsKey(group);
+    }
+
+    private void noteRenewed(String group) {
+        renewedAt.remove(group);
+        renewedAt.put(group, time.now());
+    }
+
+    private void forgetIdleGroups() {
+        for (var groups = renewedAt.entrySet().iterator(); groups.hasNext(); ) {
+            Map.Entry<String, Long> oldest = groups.next();
+            if (time.now() - oldest.getValue() <= Suspects.LONG_ENOUGH) {
+                return;
+            }
+            suspects.forget(oldest.getKey());
+            groups.remove();
+        }
     }
 
     private void renew(Request.RenewGroup request, Consumer<Answer> reply) {
@@ -95,6 +121,12 @@ public final class GroupRenewals {
 
     private void answer(
             Request.RenewGroup request, Outcome.GroupRenewed renewed, Consumer<Answer> reply, boolean mayWait) {
+        if (renewed.remainingS() == 0) { // Nothing could join a new group, so the ledger has kept none.
+            reply.accept(new Answer.GroupRenewed(
+                    new GroupRenewal(request.id(), request.round().round(), 0, renewed.gone(), Map.of())));
+            return;
+        }
+        noteRenewed(request.id());
         double remainingS = Math.max(0, cover.withinGraceS(renewed.remainingS()));
         List<String> notRenewed = new ArrayList<>(renewed.gone());
         Map<String, List<String>> downs = new LinkedHashMap<>();

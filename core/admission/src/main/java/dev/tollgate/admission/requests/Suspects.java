@@ -12,6 +12,7 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.GroupRound;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,17 +25,14 @@ import java.util.Set;
  */
 final class Suspects {
     /** A term with this much left covers any member, with room for the holder's clock. */
-    private static final long LONG_ENOUGH = (GroupRound.LONGEST_LEASE_S + 1) * Timeline.SECOND;
-
-    private record Known(Map<String, Decision.Admission> byId, long usedAt) {}
+    static final long LONG_ENOUGH = (GroupRound.LONGEST_LEASE_S + 1) * Timeline.SECOND;
 
     private final LeaderContext context;
     private final ResourceStates states;
     private final CellLoans loans;
     private final DownResources down;
 
-    /** The one that was used longest ago is first. */
-    private final Map<String, Known> byGroup = new LinkedHashMap<>();
+    private final Map<String, Map<String, Decision.Admission>> byGroup = new HashMap<>();
 
     // What was wrong at the last look, and whose terms each resource needed.
     private BitSet shortOwners = new BitSet();
@@ -57,11 +55,11 @@ final class Suspects {
     /** It must be given each of the group's outcomes, in order, unless it must see all members and that lists only some. */
     Collection<Decision.Admission> of(String group, GroupRound round, Outcome.GroupRenewed renewed) {
         review();
-        Known known = byGroup.remove(group);
+        Map<String, Decision.Admission> known = byGroup.remove(group);
         if (!isAnythingWrong()) {
             return List.of();
         }
-        Map<String, Decision.Admission> byId = known == null || renewed.listsAll() ? new LinkedHashMap<>() : known.byId;
+        Map<String, Decision.Admission> byId = known == null || renewed.listsAll() ? new LinkedHashMap<>() : known;
         if (!byId.isEmpty()) {
             round.drop().forEach(byId::remove);
             renewed.gone().forEach(byId::remove);
@@ -72,15 +70,12 @@ final class Suspects {
                 byId.put(member.id(), member);
             }
         }
-        byGroup.put(group, new Known(byId, context.time().now()));
+        byGroup.put(group, byId);
         return byId.values();
     }
 
-    void forgetIdleGroups() {
-        var oldest = byGroup.values().iterator();
-        while (oldest.hasNext() && context.time().now() - oldest.next().usedAt > LONG_ENOUGH) {
-            oldest.remove();
-        }
+    void forget(String group) {
+        byGroup.remove(group);
     }
 
     private boolean isAnythingWrong() {

@@ -110,12 +110,13 @@ final class LoadShedder {
         boolean spendsPass = request instanceof Request.Renewal
                 || request instanceof Request.Complete
                 || request instanceof Request.Cancel;
-        if (spendsPass && memory.passes.remove(id)) {
+        String pass = request instanceof Request.Renewal renewal ? renewal.witness() : id;
+        if (spendsPass && memory.passes.remove(pass)) {
             route.call(request, CellRoute.Manner.AHEAD, deadline, answer -> {
                 if (showsLease(answer) || answer instanceof Answer.Unavailable || answer instanceof Answer.Overloaded) {
-                    memory.passes.add(id, Monotonic.millis());
+                    memory.passes.add(pass, Monotonic.millis());
                 }
-                done.accept(answer);
+                (pass.equals(id) ? done : notingLease(id, done)).accept(answer);
             });
         } else if (request instanceof Request.Renewal) {
             renewUnknown(id, request, deadline, done);
@@ -186,7 +187,9 @@ final class LoadShedder {
     }
 
     private static boolean showsLease(Answer answer) {
-        return answer instanceof Answer.Recorded recorded && recorded.record().held();
+        return answer instanceof Answer.GroupRenewed renewed
+                ? renewed.renewal().remainingS() > 0
+                : answer instanceof Answer.Recorded recorded && recorded.record().held();
     }
 
     /** A submit's place in the throttle. It is given back once: when the query begins to wait, or else with its answer. */

@@ -39,6 +39,14 @@ final class StandInClients {
     private final Tally tally;
     private final SplittableRandom dice;
     private final Map<String, Tally.Life> undecided = new HashMap<>();
+    private final StandInGroups groups;
+
+    /** By ID, for the old leases that are being admitted: how long each had run when the traffic started. */
+    private final Map<String, Long> ages = new HashMap<>();
+
+    /** By ID, for the leases that join groups. */
+    private final Map<String, Long> endings = new HashMap<>();
+
     private double merged = 1;
 
     StandInClients(StandInCell cell, StandInSettings settings, StandInEstate world) {
@@ -48,6 +56,7 @@ final class StandInClients {
         agenda = cell.agenda;
         tally = cell.tally;
         dice = new SplittableRandom(settings.seed + cell.index);
+        groups = new StandInGroups(cell, id -> renew(id, agenda.now, endings.getOrDefault(id, NEVER)));
     }
 
     /** How many running queries each of the old leases stands for. */
@@ -84,8 +93,10 @@ final class StandInClients {
     private void submitOld(TraceLine line, int leases) {
         Query query = Workload.resized(line.query(), merged);
         for (int copy = 0; copy < leases; copy++) {
-            double leftS = line.runsS() - dice.nextDouble(settings.age);
+            double ageS = dice.nextDouble(settings.age);
+            double leftS = line.runsS() - ageS;
             if (leftS > 0) {
+                ages.put(OLD + copy + query.id(), (long) (ageS * S));
                 submit(query.withId(OLD + copy + query.id()).withTenant(world.tenant(cell.index, dice)), leftS, null);
             }
         }
@@ -136,10 +147,16 @@ final class StandInClients {
                 tally.admittedWork += query.cores() * runsS;
             }
         }
+        Long age = ages.remove(query.id());
         if (decision instanceof Decision.Admission) {
             long since = Math.max(agenda.now, STARTED);
             long renewIn = life == null ? dice.nextLong(renewalGap(query.id())) : RENEWAL_GAP;
-            hold(query.id(), since + renewIn, since + (long) (runsS * S));
+            if (settings.groups && settings.renews) {
+                long joinsAt = since + RENEWAL_GAP - (age == null ? 0 : age);
+                holdInGroup(query.id(), joinsAt > since ? joinsAt : agenda.now, since + (long) (runsS * S));
+            } else {
+                hold(query.id(), since + renewIn, since + (long) (runsS * S));
+            }
         } else {
             cell.history.forget(query.id());
         }
@@ -155,6 +172,21 @@ final class StandInClients {
             agenda.at(endsAt, () -> complete(id));
         } else if (renewAt < settings.until && settings.renews) {
             agenda.at(renewAt, () -> renew(id, renewAt, endsAt));
+        }
+    }
+
+    /** A lease joins when its first renewal is due. */
+    private void holdInGroup(String id, long joinsAt, long endsAt) {
+        if (joinsAt < Math.min(endsAt, settings.until)) {
+            endings.put(id, endsAt);
+            agenda.at(joinsAt, () -> groups.join(id));
+        }
+        if (endsAt < settings.until) {
+            agenda.at(endsAt, () -> {
+                if (endings.remove(id) == null || groups.leave(id)) {
+                    complete(id);
+                }
+            });
         }
     }
 

@@ -48,6 +48,8 @@ final class StandInSettings {
     final boolean renews;
     /** With Infinity, only crowds are drafted. */
     final double mostOwnPlanning;
+    /** With 0, each lease is renewed by itself, as the clients of release 0.5.0 do. */
+    final boolean groups;
     /** Outside the busiest and the quietest cell, so many of the old queries share one lease. */
     final double merge;
 
@@ -82,6 +84,7 @@ final class StandInSettings {
         siteLost = number("site_lost", 1) > 0;
         mostOwnPlanning = number("own_planning", PlannerPool.MOST_OWN_PLANNING);
         renews = number("renew", 1) > 0;
+        groups = number("groups", 1) > 0;
         merge = number("merge", Math.max(1, rate / cells / 417));
         threads = (int) number("threads", Runtime.getRuntime().availableProcessors());
         profile = unread.remove("profile");
