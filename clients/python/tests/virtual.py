@@ -8,6 +8,7 @@ import time
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import Any
+from urllib.parse import unquote
 
 import pytest
 
@@ -38,6 +39,7 @@ class FakeNode:
 
     script: Callable[[str, str], Answer] = usual
     asked: list[tuple[str, str, float]] = field(default_factory=list)
+    groups: Callable[[str, Any], Answer] = lambda name, body: (404, {"detail": "No such path."})
     last_path: str = ""
     first_bodies: dict[tuple[str, str], Any] = field(default_factory=dict)
 
@@ -51,6 +53,11 @@ class FakeNode:
 
     def ask(self, method: str, path: str, body: bytes | None) -> _nodes.Reply:
         query_id, *action = path.split("?")[0].split("/")[3:]
+        if path.startswith("/v1/groups/"):
+            sent_at = _clock.now()
+            status, reply = self.groups(unquote(query_id), json.loads(body or b""))
+            return _nodes.Reply(status, reply, sent_at, 1 if status == 503 else 0)
+        query_id = unquote(query_id)
         op, sent_at = action[0] if action else "submit" if method == "PUT" else "get", _clock.now()
         self.asked.append((op, query_id, sent_at))
         self.last_path = path

@@ -20,6 +20,12 @@ class Answer(NamedTuple):
         return self.asked_at + self.record.remaining_s
 
 
+class GroupAnswer(NamedTuple):
+    promised_until: float
+    not_renewed: list[str]
+    down: dict[str, list[str]]
+
+
 class Grant(NamedTuple):
     speed: Speed
     until: float
@@ -59,6 +65,14 @@ class Calls:
     def renew(self, query_id: str, deadline: float) -> Answer:
         reply = self._about("POST", query_id, "/renew", None, deadline)
         return Answer(record_of(reply, 200, 409), reply.sent_at)
+
+    def renew_group(self, name: str, number: int, add: list[str], drop: list[str], deadline: float) -> GroupAnswer:
+        path = f"/v1/groups/{quote(name, safe='')}/renew"
+        reply = self.nodes.call("POST", path, {"round": number, "add": add, "drop": drop}, deadline)
+        body = reply.body
+        if reply.status != 200 or body.get("round") != number or not str(body.get("group")).endswith(name):
+            raise reply.refusal()
+        return GroupAnswer(reply.sent_at + body["remaining_s"], body["not_renewed"], body["down"])
 
     def speed(self, query_id: str, deadline: float) -> Grant | Record:
         """The record is that of a lease which has ended. A speed holds from when it was asked for."""

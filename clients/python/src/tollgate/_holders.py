@@ -10,12 +10,12 @@ from typing import NamedTuple
 
 from . import _clock, _cover, _exits
 from ._calls import HOLDER_LABEL, Answer, Calls, longest_wait_s, path_of
+from ._groups import LEAST_GAP_S, Groups
 from ._nodes import encode
 from .errors import Conflict, NotAdmitted, Refused, TollgateError, Unavailable
 from .model import Query
 
 DEFAULT_LEASE_S = 30
-LEAST_GAP_S = 0.1
 # A resume's wait ends as soon as the earlier holder says that it has stopped.
 LONGEST_POLL_GAP_S = 1
 LEAST_TIME_TO_REPEAT_S = 5
@@ -27,8 +27,9 @@ RELEASE_PATIENCE_S = 10
 class Held(NamedTuple):
     answer: Answer
     holder: str
-    # None after a resume.
+    # Both are None after a resume.
     submitted_at: float | None = None
+    lease_s: float | None = None
 
 
 @dataclass(eq=False)
@@ -40,6 +41,7 @@ class _Unanswered:
 class Holders:
     def __init__(self, calls: Calls, *, stand_in: bool, follow_speeds: bool) -> None:
         self.calls = calls
+        self.groups = Groups(calls)
         self.stand_in = stand_in
         self._follow_speeds = follow_speeds
         # By process and ID, so that a repeat is the same holder, and a forked child's is not.
@@ -80,7 +82,7 @@ class Holders:
             with suppress(TollgateError):
                 withdraw(self.release_deadline())
             raise
-        return self._own(answer, holder)._replace(submitted_at=submitted_at)
+        return self._own(answer, holder)._replace(submitted_at=submitted_at, lease_s=lease_s)
 
     def resume(self, query_id: str) -> Held:
         """Renews the lease until no earlier holder is promised any of it."""

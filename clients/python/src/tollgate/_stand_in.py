@@ -15,7 +15,7 @@ from . import _clock
 from ._calls import Calls
 from ._cover import HOLDER_LATE_AT, HOLDER_REPLACES, HOLDERS_TURN, Cover
 from ._credentials import Credentials
-from ._holders import LEAST_GAP_S
+from ._groups import LEAST_GAP_S
 from ._nodes import Nodes
 from .errors import TollgateError
 

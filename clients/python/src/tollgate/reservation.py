@@ -10,7 +10,8 @@ from typing import NamedTuple
 
 from . import _clock
 from ._calls import Grant
-from ._holders import LEAST_GAP_S, Held, Holders
+from ._groups import LEAST_GAP_S, Kind
+from ._holders import Held, Holders
 from ._promise import RESUMED, UNCONFIRMED, Promise, why_lost
 from ._throttle import SLACK_S, Throttle
 from .errors import GaveUp, LeaseLost, NotAdmitted, Preempted, Refused, TollgateError
@@ -62,6 +63,8 @@ class Reservation:
         self._preempted = False
         self._replacing = False
         self._renew_at = 0.0
+        self._kind: Kind | None = None
+        self._in_group = False
         self._replaced: list[_Replaced] = []
         self._take(held)
 
@@ -242,8 +245,18 @@ class Reservation:
         self._released = False
         # Only rigid work starts, and has a grant that ends it.
         self._started = False
+        self._in_group = False
         if not self._over:
             self._promise.lease_until = held.answer.promised_until
+            # In a group, the node that gives a query its speeds would have to read the lease instead.
+            self._count_as(self._holders.groups.kind_of(self.id, held.lease_s) if self.placement.floor == 1 else None)
+
+    def _count_as(self, kind: Kind | None) -> None:
+        if self._kind:
+            self._kind.leases.discard(self)
+        self._kind = kind
+        if kind:
+            kind.leases.add(self)
 
     def _call_stand_in(self) -> None:
         with self._changed:
@@ -261,6 +274,7 @@ class Reservation:
                 self._renew_at = _clock.now() + max(LEAST_GAP_S, (self._promise.lease_until - _clock.now()) / 3)
                 while not self._over and _clock.now() < self._renew_at:
                     _clock.wait(self._changed, self._renew_at)
+                self._stay_in_a_group()
                 if not self.may_run:
                     return
                 query_id, deadline = self.id, self._promise.lease_until
@@ -273,6 +287,28 @@ class Reservation:
             with self._changed:
                 self._renewed(answer.record, answer.promised_until)
 
+    def _stay_in_a_group(self) -> None:
+        """Returns once the lease must be renewed by itself, which is at once if it joins none."""
+        self._in_group = bool(self._kind and self._kind.join(self, self.id, self._promise.lease_until))
+        while self._in_group and not self._over:
+            _clock.wait(self._changed, math.inf)
+
+    def _kept_until(self, query_id: str) -> float:
+        with self._changed:
+            return self._promise.lease_until if query_id == self.id and self.may_run else 0
+
+    def _renewed_in_group(self, query_id: str, promised_until: float, down: list[str]) -> None:
+        with self._changed:
+            self._lose_if_late()
+            if query_id == self.id:
+                self._extend(promised_until, down)
+
+    def _left_group(self, query_id: str) -> None:
+        with self._changed:
+            if query_id == self.id:
+                self._in_group = False
+                self._changed.notify_all()
+
     def _renewed(self, record: Record, promised_until: float) -> None:
         self._lose_if_late()
         # A renewal can hear of a replacement before its submit does.
@@ -282,9 +318,13 @@ class Reservation:
             self._lose(why_lost(record.lease_state))
         elif record.resumed_by not in (None, self._holder):
             self._lose(RESUMED)
-        elif not self._over:
+        else:
+            self._extend(promised_until, record.down)
+
+    def _extend(self, promised_until: float, down: list[str]) -> None:
+        if not self._over:
             self._promise.lease_until = max(self._promise.lease_until, promised_until)
-            self.down = record.down
+            self.down = down
 
     def _follow_speeds(self) -> None:
         if self.placement.floor < 1 and not self._asks_for_speeds:
@@ -380,4 +420,5 @@ class Reservation:
         if not self._over:
             self._over = True
             self._promise.end(why)
+            self._count_as(None)
             self._changed.notify_all()
