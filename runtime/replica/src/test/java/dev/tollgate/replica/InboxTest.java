@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.GroupRound;
 import dev.tollgate.transport.Shed;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,6 +46,17 @@ class InboxTest {
         offer(1, new Request.Sync());
 
         assertThat(turn()).startsWith(new Request.Renew("held")).contains(new Request.Sync());
+    }
+
+    @Test
+    void soDoARoundOfALiveGroupAndTheFirstOfANewOne() {
+        Request next = new Request.RenewGroup("held.group", new GroupRound(2, List.of(), List.of()));
+        Request first = new Request.RenewGroup("new", new GroupRound(1, List.of("held"), List.of()));
+        offer(50_000, new Request.RenewGroup("stray", new GroupRound(1, List.of("stray"), List.of())));
+        offer(1, next);
+        offer(1, first);
+
+        assertThat(turn()).startsWith(next, first);
     }
 
     @Test
