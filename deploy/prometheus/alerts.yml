@@ -58,7 +58,7 @@ groups:
 
       - alert: TollgateRenewalsSlow
         # A submit may wait for as long as it asks to, so only renewals show the cluster's own speed.
-        expr: histogram_quantile(0.99, sum by (le) (rate(tollgate_operation_seconds_bucket{op="renew"}[2m]))) > 2.5
+        expr: histogram_quantile(0.99, sum by (le) (rate(tollgate_operation_seconds_bucket{op=~"renew|renew_group"}[2m]))) > 2.5
         for: 5m
         labels: {severity: ticket}
         annotations:

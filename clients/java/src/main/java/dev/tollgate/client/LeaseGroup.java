@@ -75,7 +75,13 @@ final class LeaseGroup {
     private long firstLossUs = NEVER;
 
     LeaseGroup(
-            Loop loop, Dispatcher dispatcher, Alarms alarms, Consumer<Exchange> recorder, Keeper keeper, String suffix, long leaseUs) {
+            Loop loop,
+            Dispatcher dispatcher,
+            Alarms alarms,
+            Consumer<Exchange> recorder,
+            Keeper keeper,
+            String suffix,
+            long leaseUs) {
         this.loop = loop;
         this.dispatcher = dispatcher;
         this.alarms = alarms;
@@ -283,8 +289,8 @@ final class LeaseGroup {
         String id = member.decision.id();
         if (last != null) {
             QueryRecord held = new QueryRecord(member.decision, new Lease(Lease.State.HELD, last.remainingS));
-            recorder.accept(
-                    new Exchange(Exchange.Op.RENEW, id, null, last.call.node(), last.call.sentUs, last.atUs, 200, held));
+            recorder.accept(new Exchange(
+                    Exchange.Op.RENEW, id, null, last.call.node(), last.call.sentUs, last.atUs, 200, held));
         }
         Call call = member.sentIn;
         if (call != null) {

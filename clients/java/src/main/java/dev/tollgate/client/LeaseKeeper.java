@@ -1,7 +1,7 @@
 package dev.tollgate.client;
 
-import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Exchange;
+import dev.tollgate.model.Exchange.Op;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.util.HashSet;

@@ -347,7 +347,11 @@ public final class Reservation implements AutoCloseable {
             promisedUntilUs = Math.max(promisedUntilUs, askedUs + (long) (remainingS * 1e6));
         } else {
             Lease last = requireNonNull(record.lease());
-            update(new QueryRecord(record.decision(), new Lease(last.state(), remainingS, down, null, last.line())), askedUs);
+            update(
+                    new QueryRecord(
+                            record.decision(),
+                            new Lease(last.state(), remainingS, down, null, last.line(), last.claimedUsd())),
+                    askedUs);
         }
     }
 

@@ -74,8 +74,9 @@ class GroupTest extends ClientRig {
         List<Reservation> held = reserve(10);
         loop.pass(15_000);
         notRenewed.addAll(List.of("q0@a", "q1@a"));
-        first.script = (op, id) ->
-                id.equals("q0@a") ? FakeNode.record(409, id, new Lease(Lease.State.CANCELLED, 0)) : FakeNode.held(id, 30);
+        first.script = (op, id) -> id.equals("q0@a")
+                ? FakeNode.record(409, id, new Lease(Lease.State.CANCELLED, 0))
+                : FakeNode.held(id, 30);
         loop.pass(6000);
         assertThat(held.get(0).lost()).isCompletedWithValueMatching(why -> why.contains("cancelled"));
         notRenewed.clear();
@@ -162,11 +163,15 @@ class GroupTest extends ClientRig {
         }
         loop.suspend(25_000);
         loop.pass(1000);
-        assertThat(held).noneMatch(Reservation::mayRun).allMatch(one -> one.lost().isDone());
+        assertThat(held)
+                .noneMatch(Reservation::mayRun)
+                .allMatch(one -> one.lost().isDone());
     }
 
     private List<Reservation> reserve(int count) {
-        var asked = IntStream.range(0, count).mapToObj(n -> client.reserve(query("q" + n + "@a"))).toList();
+        var asked = IntStream.range(0, count)
+                .mapToObj(n -> client.reserve(query("q" + n + "@a")))
+                .toList();
         return asked.stream().map(loop::await).toList();
     }
 }

@@ -59,7 +59,8 @@ final class LeaseGroups {
      * @param joined is told of each lease that becomes a member
      */
     @Nullable
-    LeaseGroup renew(String name, GroupRound round, Function<String, Leases.@Nullable Held> live, Consumer<Leases.Held> joined) {
+    LeaseGroup renew(
+            String name, GroupRound round, Function<String, Leases.@Nullable Held> live, Consumer<Leases.Held> joined) {
         LeaseGroup known = byName.get(name);
         if (known != null && known.deadlineMs <= leases.clockMs()) {
             dissolve(known);
@@ -132,7 +133,9 @@ final class LeaseGroups {
     /** Null if there are none. */
     @Nullable
     List<Snapshot.StoredGroup> stored() {
-        return byDeadline.isEmpty() ? null : byDeadline.stream().map(LeaseGroup::stored).toList();
+        return byDeadline.isEmpty()
+                ? null
+                : byDeadline.stream().map(LeaseGroup::stored).toList();
     }
 
     private void add(

@@ -200,8 +200,9 @@ final class LeaseManager {
     }
 
     private Outcome renewGroup(Entry.RenewGroup entry) {
-        LeaseGroup group =
-                accounts.shutOut() ? null : leases.groups().renew(entry.name(), entry.round(), this::live, this::joined);
+        LeaseGroup group = accounts.shutOut()
+                ? null
+                : leases.groups().renew(entry.name(), entry.round(), this::live, this::joined);
         if (group == null) {
             return new Outcome.Refused("the round does not follow the group's last, or the cell is fenced");
         }
@@ -212,7 +213,8 @@ final class LeaseManager {
         Outcome.GroupRenewed renewed = new Outcome.GroupRenewed(
                 leases.remainingS(group.deadlineMs),
                 group.gone(),
-                listed.map(held -> (Decision.Admission) decided(held).decision()).toList(),
+                listed.map(held -> (Decision.Admission) decided(held).decision())
+                        .toList(),
                 listsAll);
         leases.groups().dissolveIfMostlyGone(group, renewed.gone().size());
         return renewed;

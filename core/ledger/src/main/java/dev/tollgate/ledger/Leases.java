@@ -19,6 +19,7 @@ final class Leases {
         final String id;
         final Claims claims;
         final long lengthMs;
+
         @Nullable
         Long runLimitMs;
 
@@ -243,7 +244,8 @@ final class Leases {
 
     /** The next tick may count time from before the holder asked, so one tick is never promised. */
     double remainingS(long deadlineMs) {
-        return (long) (Math.max(0, deadlineMs - clockMs - Ledger.MAX_TICK_MS) * (1 - Ledger.HOLDER_CLOCK_ERROR)) / 1000.0;
+        return (long) (Math.max(0, deadlineMs - clockMs - Ledger.MAX_TICK_MS) * (1 - Ledger.HOLDER_CLOCK_ERROR))
+                / 1000.0;
     }
 
     Lease view(Held held) {
@@ -255,7 +257,12 @@ final class Leases {
         Double claimedUsd =
                 held.transfer == null || held.transfer.claims() == null ? null : held.transfer.claimedMicroUsd() / 1e6;
         return new Lease(
-                Lease.State.HELD, remainingS(held.deadlineMs()), List.of(), resumed, line == null ? null : line.view(), claimedUsd);
+                Lease.State.HELD,
+                remainingS(held.deadlineMs()),
+                List.of(),
+                resumed,
+                line == null ? null : line.view(),
+                claimedUsd);
     }
 
     List<Snapshot.HeldLease> stored() {

@@ -91,7 +91,8 @@ class LeaseGroupsTest {
         cells.apply(TwoCells.admit("other", "fra", 1, 20, null, 0));
         cells.apply(new Entry.Resume("d", "other"));
         cells.pass(5);
-        assertThat(renewed(1, List.of("long", "a", "other", "d", "unknown"), NONE).gone())
+        assertThat(renewed(1, List.of("long", "a", "other", "d", "unknown"), NONE)
+                        .gone())
                 .containsExactly("long", "other", "d", "unknown");
         assertThat(remainingS("other")).isLessThan(15);
         assertThat(cells.ledger.snapshot().queries().groups())
@@ -102,8 +103,8 @@ class LeaseGroupsTest {
 
     @Test
     void aMemberLeavesBeforeARoundWouldTakeItPastItsRunLimit() {
-        cells = withFourLeases(
-                new TenantLimit("default", null, null, null).toBuilder().maxRunS(25.0).build());
+        cells = withFourLeases(new TenantLimit("default", null, null, null)
+                .toBuilder().maxRunS(25.0).build());
         renewed(1, ALL, NONE);
         cells.pass(9);
         assertThat(renewed(2, NONE, NONE).gone()).isEmpty();
@@ -128,8 +129,12 @@ class LeaseGroupsTest {
 
     @Test
     void aFullGroupTakesNoMore() {
-        List<String> many = IntStream.range(0, GroupRound.MAX_MEMBERS).mapToObj(n -> "q" + n).toList();
-        List<Entry> admits = many.stream().<Entry>map(id -> TwoCells.admit(id, "fra", 0.01, 10, null, 0)).toList();
+        List<String> many = IntStream.range(0, GroupRound.MAX_MEMBERS)
+                .mapToObj(n -> "q" + n)
+                .toList();
+        List<Entry> admits = many.stream()
+                .<Entry>map(id -> TwoCells.admit(id, "fra", 0.01, 10, null, 0))
+                .toList();
         cells.applyAll(admits);
         assertThat(renewed(1, many, NONE).gone()).isEmpty();
         assertThat(renewed(2, List.of("a", "b"), List.of("q0")).gone()).containsExactly("b");
@@ -150,7 +155,10 @@ class LeaseGroupsTest {
     }
 
     private List<String> held() {
-        return cells.ledger.snapshot().leases().stream().map(Snapshot.HeldLease::id).sorted().toList();
+        return cells.ledger.snapshot().leases().stream()
+                .map(Snapshot.HeldLease::id)
+                .sorted()
+                .toList();
     }
 
     private double remainingS(String id) {

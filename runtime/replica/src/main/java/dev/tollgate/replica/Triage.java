@@ -65,9 +65,10 @@ final class Triage {
     void add(Inbox.Call call, Standing leader, long nowMs) {
         Request request = call.request();
         String id = request instanceof Request.OfId about ? about.id() : null;
-        Rank rank = id != null && !leader.holdsLease(request instanceof Request.Renewal renewal ? renewal.witness() : id)
-                ? aboutOtherIds
-                : request instanceof Request.Renewal ? renewals : aboutLeases;
+        Rank rank =
+                id != null && !leader.holdsLease(request instanceof Request.Renewal renewal ? renewal.witness() : id)
+                        ? aboutOtherIds
+                        : request instanceof Request.Renewal ? renewals : aboutLeases;
         String owner = id == null ? "" : QueryId.ownerOf(id);
         if (rank.places.tryTake(owner, 1)) {
             rank.flows.add(new Flow(request.getClass(), owner), new Waiting(call, owner, nowMs));

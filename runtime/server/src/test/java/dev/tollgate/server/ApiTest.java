@@ -78,7 +78,8 @@ class ApiTest {
     void aGroupIsRenewedAtAnyNode() {
         String path = "/v1/groups/g+1@fra/renew";
         for (int member = 0; member < 3; member++) {
-            assertThat(fra.put("/v1/queries/member" + member + "@fra", query("")).at("/decision"))
+            assertThat(fra.put("/v1/queries/member" + member + "@fra", query(""))
+                            .at("/decision"))
                     .isEqualTo("admit");
         }
         Reply first = iad.post(path, "{\"round\": 1, \"add\": [\"member0@fra\", \"member1@fra\", \"member2@fra\"]}");
@@ -89,8 +90,10 @@ class ApiTest {
         assertThat(iad.post(path, "{\"round\": 4}").status()).isEqualTo(409);
         assertThat(fra.post(path, "{}").status()).isEqualTo(400);
         assertThat(fra.post(path, "{\"round\": 3, \"drop\": [null]}").status()).isEqualTo(400);
-        assertThat(fra.post(path, "{\"round\": 3, \"add\": [\"a b\"]}").at("/field")).isEqualTo("add");
-        assertThat(fra.post("/v1/groups/g@nowhere/renew", "{\"round\": 1}").status()).isEqualTo(400);
+        assertThat(fra.post(path, "{\"round\": 3, \"add\": [\"a b\"]}").at("/field"))
+                .isEqualTo("add");
+        assertThat(fra.post("/v1/groups/g@nowhere/renew", "{\"round\": 1}").status())
+                .isEqualTo(400);
         fra.post("/v1/queries/member1@fra/cancel", "");
         fra.post("/v1/queries/member2@fra/cancel", "");
     }

@@ -228,11 +228,14 @@ final class RandomLog {
     /** Mostly the next round of one of two groups. Leases of many lengths are added, of which only some can join. */
     private Entry groupRound(String any) {
         String name = pick(List.of("g", "h"));
-        Snapshot.StoredGroup group = groups.stream().filter(one -> one.name().equals(name)).findAny().orElse(null);
+        Snapshot.StoredGroup group =
+                groups.stream().filter(one -> one.name().equals(name)).findAny().orElse(null);
         long round = (group == null ? 0 : group.round()) + (oneIn(10) ? 2 : 1);
-        double leaseS = group != null ? group.lengthMs() / 1000.0 : pick(queries).leaseS();
+        double leaseS =
+                group != null ? group.lengthMs() / 1000.0 : pick(queries).leaseS();
         List<String> add = queries.stream()
-                .filter(query -> (query.leaseS() == leaseS && held.contains(query.id())) || (query.id().equals(any) && oneIn(4)))
+                .filter(query -> (query.leaseS() == leaseS && held.contains(query.id()))
+                        || (query.id().equals(any) && oneIn(4)))
                 .map(Query::id)
                 .toList();
         List<String> drop = group == null || oneIn(3) ? List.of(any) : group.gone();

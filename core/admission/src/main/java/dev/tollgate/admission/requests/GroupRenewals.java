@@ -100,23 +100,24 @@ public final class GroupRenewals {
     }
 
     private void propose(Request.RenewGroup request, Consumer<Answer> reply, boolean mayWait, boolean listsAll) {
-        context.proposals().add(new Entry.RenewGroup(request.id(), request.round(), listsAll), new Proposals.Listener() {
-            @Override
-            public void applied(Outcome outcome) {
-                if (!(outcome instanceof Outcome.GroupRenewed renewed)) {
-                    reply.accept(new Answer.GroupUnknown());
-                } else if (!renewed.listsAll() && suspects.mustSeeAllOf(request.id())) {
-                    propose(request, reply, mayWait, true);
-                } else {
-                    answer(request, renewed, reply, mayWait);
-                }
-            }
+        context.proposals()
+                .add(new Entry.RenewGroup(request.id(), request.round(), listsAll), new Proposals.Listener() {
+                    @Override
+                    public void applied(Outcome outcome) {
+                        if (!(outcome instanceof Outcome.GroupRenewed renewed)) {
+                            reply.accept(new Answer.GroupUnknown());
+                        } else if (!renewed.listsAll() && suspects.mustSeeAllOf(request.id())) {
+                            propose(request, reply, mayWait, true);
+                        } else {
+                            answer(request, renewed, reply, mayWait);
+                        }
+                    }
 
-            @Override
-            public void abandoned() {
-                reply.accept(Answer.RESIGNED);
-            }
-        });
+                    @Override
+                    public void abandoned() {
+                        reply.accept(Answer.RESIGNED);
+                    }
+                });
     }
 
     private void answer(

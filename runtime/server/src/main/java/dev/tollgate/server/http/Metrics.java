@@ -42,8 +42,8 @@ public final class Metrics {
     private final Counter operations = counter("operations", "Ops answered, alone or in batches", "op", "status");
     private final Counter decisions =
             counter("decisions", "Decisions given to this node's clients, repeats included", "decision", "reason");
-    private final Counter groupChanges = counter(
-            "group_leases", "Leases that rounds of groups have added, dropped or not renewed", "change");
+    private final Counter groupChanges =
+            counter("group_leases", "Leases that rounds of groups have added, dropped or not renewed", "change");
     private final Histogram seconds = Histogram.builder()
             .name(PREFIX + "operation_seconds")
             .help("From an op's arrival at this node to its answer")

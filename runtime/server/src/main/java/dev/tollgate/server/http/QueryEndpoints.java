@@ -106,11 +106,12 @@ final class QueryEndpoints {
                 endpoint("POST", "/v1/queries/{id}/complete", this::complete).carrying(LEASES),
                 endpoint("POST", "/v1/queries/{id}/cancel", this::cancel).carrying(LEASES),
                 new Endpoint(
-                        "POST",
-                        "/v1/groups/{group}/renew",
-                        Authenticator.Access.QUERIES,
-                        Limits.GROUP_ROUND_BYTES,
-                        this::renewGroup).carrying(LEASES),
+                                "POST",
+                                "/v1/groups/{group}/renew",
+                                Authenticator.Access.QUERIES,
+                                Limits.GROUP_ROUND_BYTES,
+                                this::renewGroup)
+                        .carrying(LEASES),
                 endpoint("POST", "/v1/quote", this::quote),
                 new Endpoint(
                                 "POST",

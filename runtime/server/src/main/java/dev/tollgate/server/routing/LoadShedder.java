@@ -189,7 +189,8 @@ final class LoadShedder {
     private static boolean showsLease(Answer answer) {
         return answer instanceof Answer.GroupRenewed renewed
                 ? renewed.renewal().remainingS() > 0
-                : answer instanceof Answer.Recorded recorded && recorded.record().held();
+                : answer instanceof Answer.Recorded recorded
+                        && recorded.record().held();
     }
 
     /** A submit's place in the throttle. It is given back once: when the query begins to wait, or else with its answer. */

@@ -103,13 +103,17 @@ final class StandInGroups {
         }
 
         private void send(Request.RenewGroup request) {
-            cell.tally.count("IDs in rounds", request.round().add().size() + request.round().drop().size());
+            cell.tally.count(
+                    "IDs in rounds",
+                    request.round().add().size() + request.round().drop().size());
             cell.ask(request, Phase.RENEWALS, answer -> {
                 if (answer instanceof Answer.GroupRenewed renewed) {
                     cell.tally.renewalWaits.add(agenda.now - sentAt);
                     isOpen = false;
                     lastRound++;
-                    renewed.renewal().notRenewed().stream().filter(StandInGroups.this::leave).forEach(renewAlone);
+                    renewed.renewal().notRenewed().stream()
+                            .filter(StandInGroups.this::leave)
+                            .forEach(renewAlone);
                     sendBy(joining.isEmpty() ? agenda.now + ROUND_GAP : sentAt + GATHERING);
                 } else if (answer instanceof Answer.GroupUnknown) {
                     joining.addAll(stated);

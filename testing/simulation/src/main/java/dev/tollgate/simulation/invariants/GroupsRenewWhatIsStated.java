@@ -41,7 +41,8 @@ public final class GroupsRenewWhatIsStated implements Invariant {
                 for (String id : statements.renewed(entry.name(), entry.round().round(), renewed.gone())) {
                     HeldLease lease = held.getOrDefault(id, changed.get(id));
                     if (lease == null || !mayBeRenewed(lease, clockMs + (long) (1000 * renewed.remainingS()))) {
-                        throw new Violation(this, entry + " renewed " + id + " at " + clockMs + ", though it is " + lease);
+                        throw new Violation(
+                                this, entry + " renewed " + id + " at " + clockMs + ", though it is " + lease);
                     }
                     ends.merge(id, clockMs + lease.lengthMs() + Ledger.MAX_TICK_MS, Math::max);
                 }
@@ -58,7 +59,8 @@ public final class GroupsRenewWhatIsStated implements Invariant {
         });
         ends.forEach((id, endMs) -> {
             if (clockMs >= endMs) {
-                throw new Violation(this, id + " is still held at " + clockMs + ", though nobody renewed it past " + endMs);
+                throw new Violation(
+                        this, id + " is still held at " + clockMs + ", though nobody renewed it past " + endMs);
             }
         });
     }

@@ -43,7 +43,9 @@ class GroupsTest {
                         .run(null)
                         .counts()
                         .keySet()));
-        assertThat(met).contains("record RenewGroup", "member not renewed", "group started anew", "group told of what is down");
+        assertThat(met)
+                .contains(
+                        "record RenewGroup", "member not renewed", "group started anew", "group told of what is down");
     }
 
     @Test
@@ -54,14 +56,16 @@ class GroupsTest {
                 PlantedBugs.inEntries(entry -> entry instanceof Entry.RenewGroup renewal
                         ? new Entry.RenewGroup(
                                 renewal.name(),
-                                new GroupRound(renewal.round().round(), renewal.round().add(), NONE),
+                                new GroupRound(
+                                        renewal.round().round(), renewal.round().add(), NONE),
                                 renewal.listsAll())
                         : entry));
     }
 
     @Test
     void anAnswerThatNamesNobodyIsCaught() {
-        Tampering bug = inRenewals(told -> new GroupRenewal(told.group(), told.round(), told.remainingS(), NONE, told.down()));
+        Tampering bug =
+                inRenewals(told -> new GroupRenewal(told.group(), told.round(), told.remainingS(), NONE, told.down()));
         assertCaught(ReadsAreFresh.class, 0, bug);
         assertCaught(LoansCoverPromises.class, 1, bug);
     }
@@ -71,7 +75,8 @@ class GroupsTest {
         assertCaught(
                 LeasesHonoured.class,
                 0,
-                inRenewals(told -> new GroupRenewal(told.group(), told.round(), told.remainingS() + 1, told.notRenewed(), told.down())));
+                inRenewals(told -> new GroupRenewal(
+                        told.group(), told.round(), told.remainingS() + 1, told.notRenewed(), told.down())));
     }
 
     @Test
@@ -92,7 +97,8 @@ class GroupsTest {
         assertThat(late.notRenewed()).containsExactly(borrowed);
         assertThat(late.remainingS()).isGreaterThan(29.5);
         assertThat(next(List.of(borrowed), List.of(borrowed)).notRenewed()).containsExactly(borrowed);
-        assertThat(ask(new GroupRound(round, List.of(borrowed), List.of(borrowed))).notRenewed())
+        assertThat(ask(new GroupRound(round, List.of(borrowed), List.of(borrowed)))
+                        .notRenewed())
                 .containsExactly(borrowed);
     }
 
