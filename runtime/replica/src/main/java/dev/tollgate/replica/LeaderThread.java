@@ -88,6 +88,9 @@ final class LeaderThread implements AutoCloseable {
     private final Replies replies;
     private volatile long epoch = NO_EPOCH;
     private volatile boolean closed;
+    /** It takes a turn after its rest, and so need not be woken. */
+    private volatile boolean resting;
+
     private volatile Set<String> shedTenants = Set.of();
     private long lastEpoch = NO_EPOCH;
     private long reopenAtMicros;
@@ -158,14 +161,20 @@ final class LeaderThread implements AutoCloseable {
     }
 
     void wake() {
-        LockSupport.unpark(thread);
+        if (!resting) {
+            LockSupport.unpark(thread);
+        }
     }
 
     private void run() {
         try {
             while (!closed) {
+                long beganAt = nowMicros();
                 long sleepMicros = Math.min(safeTurn(), nowMicros() + MAX_SLEEP_MICROS) - nowMicros();
-                if (leader == null || !inbox.hasWorkFor(new Standing(leader))) {
+                long nextBeat = leader == null ? beganAt : beganAt + leader.beat();
+                if (nextBeat > nowMicros()) {
+                    restUntil(nextBeat);
+                } else if (leader == null || !inbox.hasWorkFor(new Standing(leader))) {
                     LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(sleepMicros));
                 }
             }
@@ -174,6 +183,14 @@ final class LeaderThread implements AutoCloseable {
             inbox.refuseAll(NOT_LEADING);
             resign();
         }
+    }
+
+    private void restUntil(long micros) {
+        resting = true;
+        for (long left; (left = micros - nowMicros()) > 0; ) {
+            LockSupport.parkNanos(TimeUnit.MICROSECONDS.toNanos(left));
+        }
+        resting = false;
     }
 
     /** The leader's state is only a plan, so after a fault it is enough to start again from the ledger. */

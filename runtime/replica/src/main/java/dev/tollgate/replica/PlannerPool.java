@@ -21,9 +21,6 @@ public final class PlannerPool {
 
     private static final int MOST_HELPERS = 7;
 
-    /** Fewer are not worth waking one more helper for. */
-    public static final int PIECES_PER_HELPER = 4;
-
     private final int helpers;
     private final Runnable onDone;
     private final ThreadPoolExecutor threads;
@@ -56,8 +53,7 @@ public final class PlannerPool {
 
     /** As {@link dev.tollgate.admission.Outbox#beginSideBySide}. Finishing throws what a hand threw, once all are done. */
     public SideWork begin(int pieces, List<IntConsumer> hands) {
-        int wanted = Math.min(helpers, 1 + pieces / PIECES_PER_HELPER);
-        List<IntConsumer> others = hands.subList(1, Math.max(1, Math.min(wanted + 1, hands.size())));
+        List<IntConsumer> others = hands.subList(1, Math.max(1, Math.min(helpers + 1, hands.size())));
         Job job = new Job(pieces, hands.get(0), !others.isEmpty());
         wake(job, others);
         return job;

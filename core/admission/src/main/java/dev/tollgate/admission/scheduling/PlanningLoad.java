@@ -15,11 +15,17 @@ final class PlanningLoad {
 
     private static final long LONGEST_PAUSE = 4 * Timeline.MILLISECOND;
 
+    /** A thread is not worth waking for less work. */
+    private static final long LEAST_WORK = 300;
+
+    private static final double PLANS_REMEMBERED = 64;
+
     private final Timeline time;
     private final Outbox outbox;
     /** The planning time of about the last {@link #MEMORY}, on all threads. */
     private double recent;
 
+    private double usual;
     private long fadedAt;
     private long nextRound = Timeline.LONG_AGO;
 
@@ -31,12 +37,18 @@ final class PlanningLoad {
 
     void planned(long took) {
         recent += (double) took;
+        usual += (took - usual) / PLANS_REMEMBERED;
     }
 
     boolean handsOver() {
         recent *= Math.max(0, 1 - (double) (time.now() - fadedAt) / MEMORY);
         fadedAt = time.now();
         return recent >= outbox.mostOwnPlanning() * MEMORY;
+    }
+
+    /** How many threads to wake for a round, so that it is ready well within a beat. */
+    int threadsFor(int queries, long beat) {
+        return usual == 0 ? Drafts.PLANNERS : 1 + (int) (queries * usual / Math.max(LEAST_WORK, 2 * beat / 3));
     }
 
     /** Beginning a round has taken the leader so long. */

@@ -85,11 +85,12 @@ public final class PlanningTurns {
     }
 
     long nextDue() {
-        if (!drafting.isEmpty()) {
-            return drafts.areUnderWay() ? Timeline.NEVER : time.now();
+        if (!drafting.isEmpty() && !drafts.areUnderWay()) {
+            return time.now();
         }
         long waiters = waitingRoom.mayHaveNext() ? waitersRestUntil : Timeline.NEVER;
-        long due = context.proposals().backedUp() ? Timeline.NEVER : Math.min(waiters, arrivalsDue());
+        long arrivals = drafting.isEmpty() ? arrivalsDue() : Timeline.NEVER;
+        long due = context.proposals().backedUp() ? Timeline.NEVER : Math.min(waiters, arrivals);
         return Math.max(due, plansFrom());
     }
 
@@ -103,6 +104,7 @@ public final class PlanningTurns {
             return;
         }
         if (drafts.areUnderWay()) {
+            planWaiters();
             return;
         }
         long before = context.outbox().stopwatch();
@@ -115,7 +117,7 @@ public final class PlanningTurns {
         } else if (hasArrivals()) {
             takeArrivals(turn, false, before + turn);
         }
-        if (drafting.isEmpty() && waitingRoom.mayHaveNext() && time.now() >= waitersRestUntil) {
+        if (drafting.isEmpty()) {
             planWaiters();
         }
         if (wasDrafting && hasArrivals()) {
@@ -131,6 +133,10 @@ public final class PlanningTurns {
         long boundedFrom = needsLatestDate ? context.calendar().boundedFrom() : Timeline.LONG_AGO;
         return Math.max(
                 context.peers().behindUntil(), Math.max(context.calendar().knownFrom(), boundedFrom));
+    }
+
+    public boolean hasWaitersDue() {
+        return waitingRoom.mayHaveNext() && time.now() >= waitersRestUntil && !context.proposals().backedUp();
     }
 
     /** Whether the next turn may be a long one, which nothing that is ready for the log should wait out. */
@@ -166,7 +172,8 @@ public final class PlanningTurns {
         long before = context.outbox().stopwatch();
         int fewest = handsOver ? Math.max(1, Math.min(due.size(), Drafts.FEWEST)) : Drafts.FEWEST;
         // Other threads hold up nothing else, so they may take longer.
-        if (drafts.begin(due, fewest, before + (handsOver ? 2 * turn : turn))) {
+        int threads = load.threadsFor(due.size(), context.beat().length());
+        if (drafts.begin(due, fewest, threads, before + (handsOver ? 2 * turn : turn))) {
             drafting = due;
             load.began(handsOver ? context.outbox().stopwatch() - before : 0);
         } else {
@@ -245,6 +252,9 @@ public final class PlanningTurns {
 
     /** One at a time, so that each sees what those before it have left. */
     private void planWaiters() {
+        if (!hasWaitersDue()) {
+            return;
+        }
         long took = 0;
         for (int planned = 0; planned < WAITERS_PER_TURN && took < Intake.TURN; planned++) {
             Attempt attempt = context.proposals().backedUp() ? null : waitingRoom.next();

@@ -15,6 +15,7 @@ public record LeaderContext(
         Peers peers,
         LiveLeases leases,
         Proposals proposals,
+        Beat beat,
         Silences silences,
         AgentClocks agentClocks,
         Calendar calendar,
@@ -25,6 +26,7 @@ public record LeaderContext(
         Timeline time = new Timeline(now);
         ResourceStates states = new ResourceStates(view);
         AgentClocks clocks = new AgentClocks(time);
+        Beat beat = new Beat(time);
         return new LeaderContext(
                 node,
                 opening.epoch(),
@@ -32,7 +34,8 @@ public record LeaderContext(
                 states,
                 new Peers(states, time, opening.epoch()),
                 new LiveLeases(opening, states),
-                new Proposals(opening.epoch(), time, states, outbox),
+                new Proposals(opening.epoch(), time, beat, states, outbox),
+                beat,
                 new Silences(view.estate(), time),
                 clocks,
                 new Calendar(

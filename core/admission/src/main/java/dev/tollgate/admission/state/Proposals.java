@@ -40,6 +40,7 @@ public final class Proposals {
 
     private final long epoch;
     private final Timeline time;
+    private final Beat beat;
     private final ResourceStates states;
     private final Outbox outbox;
     private final Deque<Listener> listeners = new ArrayDeque<>();
@@ -51,7 +52,8 @@ public final class Proposals {
     private long lastAppliedSeq;
     private long lastSentAt = Timeline.LONG_AGO;
 
-    Proposals(long epoch, Timeline time, ResourceStates states, Outbox outbox) {
+    Proposals(long epoch, Timeline time, Beat beat, ResourceStates states, Outbox outbox) {
+        this.beat = beat;
         this.states = states;
         this.epoch = epoch;
         this.time = time;
@@ -130,9 +132,11 @@ public final class Proposals {
 
     /** From then on, an entry is proposed by the same {@link Leader#advance} that adds it. */
     public long gathersUntil() {
-        return listeners.size() == unsent.size()
+        long forTheLog = listeners.size() == unsent.size()
                 ? time.now()
                 : lastSentAt + Math.min(MAX_GATHER_TIME, GATHER_TIME * (lastSeq - lastAppliedSeq));
+        // Every second beat, wherever in its turn the last batch left.
+        return Math.max(forTheLog, lastSentAt + 3 * beat.length() / 2);
     }
 
     public void flushIfDue(long wallMs) {

@@ -4,7 +4,6 @@ import static dev.tollgate.benchmarks.scale.StandInSettings.STARTED;
 
 import dev.tollgate.admission.SideWork;
 import dev.tollgate.admission.Tracer.Phase;
-import dev.tollgate.replica.PlannerPool;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.Arrays;
@@ -96,7 +95,8 @@ final class TurnClock {
         drafting = false;
         tally.count("drafts", pieces);
         tally.plannerNanos += work;
-        int helpers = Math.min(HELPERS, 1 + pieces / PlannerPool.PIECES_PER_HELPER);
+        int helpers = Math.min(HELPERS, hands.size() - 1);
+        tally.count("planners woken", helpers);
         double doneAt = machineNanos() + WAKING_NANOS + (double) work / helpers;
         boolean takesTime = slow > 0 && agenda.now >= STARTED;
         if (takesTime) {
