@@ -136,7 +136,9 @@ public final class PlanningTurns {
     }
 
     public boolean hasWaitersDue() {
-        return waitingRoom.mayHaveNext() && time.now() >= waitersRestUntil && !context.proposals().backedUp();
+        return waitingRoom.mayHaveNext()
+                && time.now() >= waitersRestUntil
+                && !context.proposals().backedUp();
     }
 
     /** Whether the next turn may be a long one, which nothing that is ready for the log should wait out. */

@@ -171,7 +171,8 @@ final class StandInCell implements Outbox, Tracer {
         boolean planned = tally.of("plans") + tally.of("drafts") > plansBefore;
         // Where turns take no time, pauses stand in for it, unless queries are left to plan.
         boolean hurries = (more || (planned && due <= now)) && (settings.slow == 0 || now < STARTED);
-        long pause = now >= STARTED ? Math.max(settings.gap, serving.beat()) : now >= STARTED - S / 4 ? 10 * MS : 40 * MS;
+        long pause =
+                now >= STARTED ? Math.max(settings.gap, serving.beat()) : now >= STARTED - S / 4 ? 10 * MS : 40 * MS;
         busyUntil = Math.max(endsAt, now + (hurries ? 0 : pause));
         turnAt = Math.max(busyUntil, more ? now : Math.min(due, now + 100 * MS));
 

@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One cell's clients. They submit, try again, renew and complete, as the Java client does. */
@@ -66,6 +67,10 @@ final class StandInClients {
 
     int undecided() {
         return undecided.size();
+    }
+
+    Stream<Long> openWaits() {
+        return undecided.values().stream().map(life -> agenda.now - life.sentAt);
     }
 
     void took(String id, Tracer.Step step) {

@@ -9,11 +9,14 @@ import static java.util.stream.Collectors.toList;
 import dev.tollgate.admission.Tracer.Phase;
 import dev.tollgate.benchmarks.scale.Tally.Life;
 import dev.tollgate.model.Estate;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** Prints the stand-in's tables. */
 final class StandInReport {
@@ -121,7 +124,7 @@ final class StandInReport {
         long undecided = 0;
         long millicores = 0;
         for (StandInCell cell : cells) {
-            double p99 = waitMs(cell.tally.lives, 0.99);
+            double p99 = p99Ms(cell);
             byCell.append(String.format(
                     Locale.ROOT, " %.0f/%.0f", settings.slow * cell.tally.leaderNanos / 1e7 / seconds, p99));
             worst = Math.max(worst, p99);
@@ -138,6 +141,7 @@ final class StandInReport {
                 .filter(what -> what.startsWith("record"))
                 .mapToDouble(busiest::of)
                 .sum();
+        slowest();
         line("%nBy cell, busy %% and p99 ms:%s", byCell);
         line(
                 "BUSIEST offered %.0f/s, decided %.0f/s, thread %.0f ms/s, p50 %.0f, p99 %.0f ms, renewals' p99 %.0f ms,"
@@ -161,6 +165,31 @@ final class StandInReport {
                 100 * all.refusedValue / all.value,
                 100 - 100 * all.admittedWork / all.work,
                 1000 * all.usd / all.admittedWork);
+    }
+
+    /** A cell that falls behind may answer most of its queries quickly, so this goes by those that are still open. */
+    private void slowest() {
+        StandInCell cell = Collections.max(
+                cells, Comparator.comparingDouble(one -> one.clients.undecided() / one.tally.of("offered")));
+        line(
+                "%nFURTHEST BEHIND is cell %d: offered %.0f/s, decided %.0f/s, undecided %d, plans %.0f/s, planning %.0f ms/s"
+                        + " and %.0f on planner threads",
+                cell.index,
+                cell.tally.of("offered") / seconds,
+                cell.tally.lives.size() / seconds,
+                cell.clients.undecided(),
+                cell.tally.of("plans") / seconds,
+                cell.tally.nanos[Phase.PLANNING.ordinal()] / 1e6 / seconds,
+                cell.tally.plannerNanos / 1e6 / seconds);
+    }
+
+    /** A query that is still open counts too, once it has waited for longer than the target. */
+    private double p99Ms(StandInCell cell) {
+        Stream<Long> overdue = cell.clients.openWaits().filter(wait -> wait > TARGET_MS * MS);
+        return ms(
+                Stream.concat(cell.tally.lives.stream().map(life -> life.wait), overdue)
+                        .toList(),
+                0.99);
     }
 
     private static double waitMs(List<Life> lives, double quantile) {

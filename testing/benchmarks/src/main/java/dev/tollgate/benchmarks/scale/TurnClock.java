@@ -97,7 +97,11 @@ final class TurnClock {
         tally.plannerNanos += work;
         int helpers = Math.min(HELPERS, hands.size() - 1);
         tally.count("planners woken", helpers);
-        double doneAt = machineNanos() + WAKING_NANOS + (double) work / helpers;
+        // A collection in this turn would otherwise put the end off by all of its pause.
+        double doneAt = machineNanos()
+                - Math.max(0, ownInTurn - (before - cpuAtStart))
+                + WAKING_NANOS
+                + (double) work / helpers;
         boolean takesTime = slow > 0 && agenda.now >= STARTED;
         if (takesTime) {
             agenda.at((long) (slow * doneAt / 1000) + 1, onDone);
