@@ -1,6 +1,5 @@
 package dev.tollgate.model;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -87,6 +86,11 @@ public final class NamedResources {
 
     /** Sorted by name, so that equal amounts are stored alike. */
     static Map<String, Double> checked(String field, @Nullable Map<String, Double> amounts, double most) {
+        return checked(field, amounts, most, true);
+    }
+
+    private static Map<String, Double> checked(
+            String field, @Nullable Map<String, Double> amounts, double most, boolean keepsZeros) {
         if (amounts == null || amounts.isEmpty()) {
             return Map.of();
         }
@@ -98,18 +102,13 @@ public final class NamedResources {
             String entry = field + "." + Require.name(field, name);
             sorted.put(name, Require.between(entry, Require.present(entry, amount), 0, most));
         });
-        return Collections.unmodifiableMap(sorted);
+        sorted.values().removeIf(amount -> amount == 0 && !keepsZeros);
+        return SmallMap.of(sorted.keySet(), sorted.values());
     }
 
     /** Likewise, and without the amounts of 0, which ask for nothing. */
     static Map<String, Double> asked(@Nullable Map<String, Double> amounts) {
-        Map<String, Double> all = checked("resources", amounts, MOST_ASKED);
-        if (!all.containsValue(0.0)) {
-            return all;
-        }
-        Map<String, Double> positive = new TreeMap<>(all);
-        positive.values().removeIf(amount -> amount == 0);
-        return Collections.unmodifiableMap(positive);
+        return checked("resources", amounts, MOST_ASKED, false);
     }
 
     /** Throws an {@link InvalidInputException} unless the parts of a topology agree on its named resources. */

@@ -6,10 +6,9 @@ import dev.tollgate.model.Site;
 import dev.tollgate.placement.AvailableCapacity;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The estate's graph in flat arrays, without the links that carry nothing. */
 final class FlowNetwork {
@@ -35,7 +34,8 @@ final class FlowNetwork {
     /** By resource: its place among the estate's named resources, or {@link Estate#NONE} if it is no stock of one. */
     final int[] kindOf;
 
-    private final Map<String, BitSet> sitesWith = new HashMap<>();
+    /** In the same order: the sites that have a stock, or null if all have. */
+    final @Nullable BitSet[] sitesWith;
 
     final String[] siteNames;
     final Site.State[] states;
@@ -69,6 +69,8 @@ final class FlowNetwork {
         siteNames = new String[sites];
         states = new Site.State[sites];
         IntStream.range(0, sites).forEach(this::describe);
+        sitesWith = new BitSet[estate.namedResources().size()];
+        Arrays.setAll(sitesWith, this::sitesWith);
         ends = IntStream.range(0, budget).mapToObj(this::endsOf).toList();
     }
 
@@ -76,10 +78,12 @@ final class FlowNetwork {
         return states[site] == Site.State.ACTIVE || (states[site] == Site.State.DRAINING && room.drainsAreOver());
     }
 
-    /** Those that have, or have had, some of a named resource. The caller must not change it. */
-    BitSet sitesWith(String name) {
-        BitSet found = sitesWith.get(name);
-        return found != null ? found : new BitSet();
+    private @Nullable BitSet sitesWith(int kind) {
+        BitSet found = new BitSet();
+        IntStream.range(0, sites)
+                .filter(site -> named[site][kind] != Estate.NONE)
+                .forEach(found::set);
+        return found.cardinality() == sites ? null : found;
     }
 
     boolean isLink(int resource) {
@@ -118,7 +122,6 @@ final class FlowNetwork {
             named[site][kind] = estate.named(site, name);
             if (named[site][kind] != Estate.NONE) {
                 kindOf[named[site][kind]] = kind;
-                sitesWith.computeIfAbsent(name, first -> new BitSet()).set(site);
             }
         }
     }

@@ -46,7 +46,11 @@ record WholeUnits(FlowNetwork network, ResourceCosts market, FlowRouter router, 
                 parts.add(steps == 0 ? part : new Flow.Part(part.column(), (double) units / steps));
             }
         }
-        if (Arrays.stream(demand.commodities).allMatch(input -> placed[input.input()] == input.steps())) {
+        boolean complete = true;
+        for (Commodity input : demand.commodities) {
+            complete &= placed[input.input()] == input.steps();
+        }
+        if (complete) {
             return new Flow(parts, flow.sites(), flow.cost(), true);
         }
         // Inputs that can be shared freely step aside for a unit, where it has no other place.

@@ -1,6 +1,8 @@
 package dev.tollgate.benchmarks.planner;
 
 import dev.tollgate.analysis.workload.Workload;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.TraceLine;
 import dev.tollgate.placement.Verdict;
 import dev.tollgate.pricing.Policies;
 import java.util.List;
@@ -41,8 +43,12 @@ public final class PlanningTime {
     }
 
     private static long[] nanos(Workload workload) {
+        return nanos(workload.topology(), workload);
+    }
+
+    static long[] nanos(Topology topology, Iterable<TraceLine> trace) {
         LongStream.Builder nanos = LongStream.builder();
-        Tap.replay(workload, Policies.DEFAULT, (estate, planner) -> (query, value, room) -> {
+        Tap.replay(topology, trace, Policies.DEFAULT, (estate, planner) -> (query, value, room) -> {
             long start = CpuTime.nanos();
             Verdict verdict = planner.plan(query, value, room);
             nanos.add(CpuTime.nanos() - start);

@@ -1,0 +1,80 @@
+package dev.tollgate.model;
+
+import java.util.AbstractMap;
+import java.util.AbstractSet;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An unmodifiable map of a few names, in a fixed order. Like {@link Amounts} it is two arrays, since every live lease may
+ * hold several, and every plan reads them.
+ */
+public final class SmallMap<V> extends AbstractMap<String, V> {
+    private final String[] names;
+    private final Object[] values;
+
+    private SmallMap(String[] names, Object[] values) {
+        this.names = names;
+        this.values = values;
+    }
+
+    /** Each name must come once, and have its value at the same place. */
+    public static <V> Map<String, V> of(Collection<String> names, Collection<V> values) {
+        return names.isEmpty() ? Map.of() : new SmallMap<>(names.toArray(new String[0]), values.toArray());
+    }
+
+    @Override
+    public int size() {
+        return names.length;
+    }
+
+    @Override
+    public @Nullable V get(@Nullable Object name) {
+        return getOrDefault(name, null);
+    }
+
+    @Override
+    @SuppressWarnings("NullAway") // It returns null only if it is given null.
+    public V getOrDefault(@Nullable Object name, @Nullable V absent) {
+        for (int index = 0; index < names.length; index++) {
+            if (names[index].equals(name)) {
+                return valueAt(index);
+            }
+        }
+        return absent;
+    }
+
+    @Override
+    public void forEach(BiConsumer<? super String, ? super V> action) {
+        for (int index = 0; index < names.length; index++) {
+            action.accept(names[index], valueAt(index));
+        }
+    }
+
+    @Override
+    public Set<Entry<String, V>> entrySet() {
+        return new AbstractSet<>() {
+            @Override
+            public int size() {
+                return names.length;
+            }
+
+            @Override
+            public Iterator<Entry<String, V>> iterator() {
+                return IntStream.range(0, names.length)
+                        .mapToObj(index -> Map.entry(names[index], valueAt(index)))
+                        .iterator();
+            }
+        };
+    }
+
+    @SuppressWarnings("unchecked")
+    private V valueAt(int index) {
+        return (V) values[index];
+    }
+}
