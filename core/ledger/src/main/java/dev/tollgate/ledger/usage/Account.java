@@ -1,5 +1,6 @@
 package dev.tollgate.ledger.usage;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tollgate.model.Chronology;
 import java.util.Map;
 import java.util.TreeMap;
@@ -52,7 +53,11 @@ public final class Account {
     /** The held millicores by {@link Chronology#leaseMs}, since each lease outlasts its own part of an outage. */
     public Map<Long, Long> heldByLease = Map.of();
 
-    /** In the account for a label's further values: how many values have one of their own. */
+    /** By name, what is held of each named resource. It is counted as cores are, so that {@link #coreHours} are its hours. */
+@JsonInclude(JsonInclude.Include.NON_EMPTY)
+public Map<String, Account> resources = Map.of();
+
+/** In the account for a label's further values: how many values have one of their own. */
     public int valuesOpened;
 
     boolean hasDecisions() {
@@ -76,7 +81,12 @@ public final class Account {
         heldSinceMs = nowMs;
     }
 
-    void grant(double spareCoreS) {
+    Account resource(String name) {
+resources = resources instanceof TreeMap ? resources : new TreeMap<>(resources);
+return resources.computeIfAbsent(name, first -> new Account());
+}
+
+void grant(double spareCoreS) {
         spareCoreHours += spareCoreS / 3600;
     }
 
@@ -99,17 +109,16 @@ public final class Account {
         Map<String, Long> refusals = new TreeMap<>(reasons);
         earlier.reasons.forEach((reason, count) -> refusals.merge(reason, -count, Long::sum));
         refusals.values().removeIf(count -> count == 0);
-        UsageRow row = new UsageRow(
+        Map<String, Double> resourceHours = new TreeMap<>();
+resources.forEach((name, held) -> resourceHours.put(name, held.hoursSince(earlier.resources.getOrDefault(name, new Account()), fromMs, toMs, chronology)));
+resourceHours.values().removeIf(hours -> hours == 0);
+UsageRow row = new UsageRow(
                 key.by().toString(),
                 key.tenant(),
                 key.place(),
                 admitted - earlier.admitted,
                 refusals.values().stream().mapToLong(count -> count).sum(),
-                Math.max(
-                        0,
-                        coreHours
-                                + unbookedCoreHours(toMs, chronology)
-                                - (earlier.coreHours + earlier.unbookedCoreHours(fromMs, chronology))),
+                hoursSince(earlier, fromMs, toMs, chronology),
                 gb - earlier.gb,
                 usd - earlier.usd,
                 reportedCoreHours.since(earlier.reportedCoreHours),
@@ -118,12 +127,15 @@ public final class Account {
                 measuredGb.since(earlier.measuredGb),
                 key.label(),
                 null,
-                spareCoreHours - earlier.spareCoreHours,
-                null);
+                spareCoreHours - earlier.spareCoreHours, null, resourceHours);
         return row.isBlank() ? null : row;
     }
 
-    private double unbookedCoreHours(long nowMs, Chronology chronology) {
+    private double hoursSince(Account earlier, long fromMs, long toMs, Chronology chronology) {
+return Math.max(0, coreHours + unbookedCoreHours(toMs, chronology) - (earlier.coreHours + earlier.unbookedCoreHours(fromMs, chronology)));
+}
+
+private double unbookedCoreHours(long nowMs, Chronology chronology) {
         if (chronology.lapsedMs(heldSinceMs, nowMs, 0) == 0) {
             return (double) heldMillicores * (nowMs - heldSinceMs) / 3.6e9;
         }

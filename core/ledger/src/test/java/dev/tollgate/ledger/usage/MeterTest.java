@@ -70,9 +70,9 @@ class MeterTest {
                                 null,
                                 null,
                                 0,
-                                null),
+                                null, Map.of()),
                         new UsageRow(
-                                "tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of(), 7.5, null, null, 0, null));
+                                "tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of(), 7.5, null, null, 0, null, Map.of()));
         assertThat(usage.rows(Grouping.LINK))
                 .containsExactly(
                         new UsageRow(
@@ -91,12 +91,12 @@ class MeterTest {
                                 null,
                                 null,
                                 0,
-                                null),
+                                null, Map.of()),
                         new UsageRow(
-                                "link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of(), null, null, null, 0, null));
+                                "link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of(), null, null, null, 0, null, Map.of()));
         assertThat(usage.rows(Grouping.SITE))
                 .contains(new UsageRow(
-                        "site", null, "c", 2, 0, 12, 0, 0, null, null, Map.of(), null, null, null, 0, null));
+                        "site", null, "c", 2, 0, 12, 0, 0, null, null, Map.of(), null, null, null, 0, null, Map.of()));
     }
 
     @Test
@@ -197,7 +197,7 @@ class MeterTest {
         Account.Key red = Account.Key.of(Grouping.TENANT, "red", null);
         assertThat(meter.accounts().get(red).since(new Account(), red, 0, hour(3).toEpochMilli(), Chronology.NONE))
                 .isEqualTo(new UsageRow(
-                        "tenant", "red", null, 1, 0, 4, 16, 6, 2.0, 900.0, Map.of(), 7.5, null, null, 0, null));
+                        "tenant", "red", null, 1, 0, 4, 16, 6, 2.0, 900.0, Map.of(), 7.5, null, null, 0, null, Map.of()));
     }
 
     @Test

@@ -30,10 +30,12 @@ public final class UsageText {
 
     private UsageText() {}
 
-    /** For a chargeback, or if any spare was granted, it adds the columns for a label, for spare and for prices. */
+    /** For a chargeback, or if any spare was granted, it adds the columns for a label, for spare and for prices. Named resources come last. */
     public static String csv(List<UsageRow> rows, boolean forChargeback) throws IOException {
         boolean wide = forChargeback || rows.stream().anyMatch(row -> row.spareCoreHours() > 0);
-        String[] header = (wide ? COLUMNS + ",label,core_usd,spare_core_hours,spare_usd" : COLUMNS).split(",", -1);
+        String[] fixed = (wide ? COLUMNS + ",label,core_usd,spare_core_hours,spare_usd" : COLUMNS).split(",", -1);
+List<String> resources = resourcesIn(rows);
+String[] header = Stream.concat(Stream.of(fixed), resources.stream().map(name -> "resource_hours." + name)).toArray(String[]::new);
         CSVFormat format = CSVFormat.RFC4180
                 .builder()
                 .setQuoteMode(QuoteMode.NON_NUMERIC)
@@ -42,7 +44,7 @@ public final class UsageText {
         StringBuilder text = new StringBuilder();
         try (CSVPrinter printer = new CSVPrinter(text, format)) {
             for (UsageRow row : rows) {
-                printer.printRecord(Arrays.<Object>asList(
+                List<Object> cells = new ArrayList<>(Arrays.<Object>asList(
                                 asText(row.by()),
                                 asText(row.tenant()),
                                 row.place(),
@@ -59,7 +61,9 @@ public final class UsageText {
                                 plain(row.coreUsd()),
                                 plain(row.spareCoreHours()),
                                 plain(row.spareUsd()))
-                        .subList(0, header.length));
+                        .subList(0, fixed.length));
+resources.forEach(name -> cells.add(plain(row.resourceHours().getOrDefault(name, 0.0))));
+printer.printRecord(cells);
             }
         }
         return text.toString();
@@ -67,8 +71,8 @@ public final class UsageText {
 
     public static String table(String by, List<UsageRow> rows) {
         List<String[]> lines = new ArrayList<>();
-        lines.add(new String[] {
-            printable(by),
+        List<String> resources = resourcesIn(rows);
+lines.add(beforeTheLast(resources.stream().map(name -> "hours of " + name), printable(by),
             "admitted",
             "refused",
             "core-hours",
@@ -78,11 +82,9 @@ public final class UsageText {
             "USD",
             "cores' USD",
             "spare USD",
-            "reasons"
-        });
+            "reasons"));
         for (UsageRow row : rows) {
-            lines.add(new String[] {
-                heading(row),
+            lines.add(beforeTheLast(resources.stream().map(name -> String.format(Locale.ROOT, "%,.2f", row.resourceHours().getOrDefault(name, 0.0))), heading(row),
                 String.format(Locale.ROOT, "%,d", row.admitted()),
                 String.format(Locale.ROOT, "%,d", row.refused()),
                 String.format(Locale.ROOT, "%,.2f", row.coreHours()),
@@ -92,8 +94,7 @@ public final class UsageText {
                 String.format(Locale.ROOT, "%,.2f", row.usd()),
                 row.coreUsd() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.coreUsd()),
                 row.spareUsd() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.spareUsd()),
-                reasons(row)
-            });
+                reasons(row)));
         }
         boolean priced = rows.stream().anyMatch(row -> row.coreUsd() != null);
         boolean spare = rows.stream().anyMatch(row -> row.spareCoreHours() > 0);
@@ -107,7 +108,15 @@ public final class UsageText {
                 .collect(Collectors.joining());
     }
 
-    private static String heading(UsageRow row) {
+    private static List<String> resourcesIn(List<UsageRow> rows) { return rows.stream().flatMap(row -> row.resourceHours().keySet().stream()).distinct().sorted().toList(); }
+
+private static String[] beforeTheLast(Stream<String> inserted, String... cells) {
+List<String> all = new ArrayList<>(List.of(cells));
+all.addAll(cells.length - 1, inserted.toList());
+return all.toArray(String[]::new);
+}
+
+private static String heading(UsageRow row) {
         String label = !row.by().startsWith(Grouping.LABEL.toString()) || row.label() != null
                 ? row.label()
                 : row.tenant() == null ? "(no label)" : "(further values)";

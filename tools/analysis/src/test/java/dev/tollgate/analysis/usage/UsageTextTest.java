@@ -12,7 +12,7 @@ class UsageTextTest {
     @Test
     void aLabelStaysText() throws IOException {
         List<UsageRow> rows = List.of(new UsageRow(
-                "label:a;=b", null, null, 1, 0, 0, 0, 0, null, null, Map.of(), null, "=1\033", 2.0, 0, null));
+                "label:a;=b", null, null, 1, 0, 0, 0, 0, null, null, Map.of(), null, "=1\033", 2.0, 0, null, Map.of()));
         assertThat(UsageText.csv(rows, true)).contains("\"label:a;'=b\"", "\"'=1\uFFFD\",2.000000");
         assertThat(UsageText.table("label:a", rows))
                 .contains("cores' USD", "2.00")
@@ -23,7 +23,7 @@ class UsageTextTest {
     void aTenantsNameStaysText() throws IOException {
         List<UsageRow> rows = List.of(" =1+1", "x;@SUM(A1)", "a\"b\n\033[2J", "data-eng").stream()
                 .map(name -> new UsageRow(
-                        "tenant", name, null, 1, 0, 0, 0, 1e-4, null, null, Map.of(), null, null, null, 0, null))
+                        "tenant", name, null, 1, 0, 0, 0, 1e-4, null, null, Map.of(), null, null, null, 0, null, Map.of()))
                 .toList();
         assertThat(UsageText.csv(rows, false))
                 .contains("\"' =1+1\"", "\"x;'@SUM(A1)\"", "\"a\"\"b\uFFFD\uFFFD[2J\"", "\"data-eng\"", ",0.000100,");
