@@ -23,6 +23,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Memory and GPUs, as the leader admits them. The sites a and b have both, and c has neither. */
 class NamedResourcesTest {
@@ -42,7 +43,8 @@ class NamedResourcesTest {
                             .parent("dept")
                             .maxResources(Map.of("gpus", 2.0))
                             .build(),
-                    TenantLimit.named("etl").parent("dept").build()),
+                    TenantLimit.named("etl").parent("dept").build(),
+                    TenantLimit.named("seven").maxCores(7.0).build()),
             null,
             List.of("gpus"));
 
@@ -91,6 +93,18 @@ class NamedResourcesTest {
                 .containsEntry("b/gpus", 3000L);
         assertThat(rejection("nine").reason()).isEqualTo(Reasons.NEVER_FITS);
         assertThat(rejection("nine").message()).contains("Ask for less gpus");
+    }
+
+    @Test
+    void coresThatAreSplitAsWholeGpusStillFitTheirQuota() {
+        cell.submit(0, anywhere("sixths", Map.of("gpus", 6.0), true).withTenant("seven"), LONG_S);
+        cell.runUntil(1);
+
+        assertThat(cell.results.get("sixths").outcome()).isEqualTo("admit");
+        assertThat(placement("sixths").reserved().millicores().values().stream()
+                        .mapToLong(one -> one)
+                        .sum())
+                .isEqualTo(7001);
     }
 
     @Test
@@ -155,6 +169,23 @@ class NamedResourcesTest {
 
         assertThat(cell.results.get("new").outcome()).isEqualTo("admit");
         assertThat(rejection("other").reason()).isEqualTo(Reasons.NO_CAPACITY);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aQueryMayShrinkItsMemoryAtADrainingSiteButNotGrowIt(boolean preemptible) {
+        UnaryOperator<Query> terms = query -> query.withPreemptible(preemptible);
+        Topology drained = TOPOLOGY.withSites(TOPOLOGY.sites().stream()
+                .map(site -> site.name().equals("a") ? site.withState(Site.State.DRAINING) : site)
+                .toList());
+        cell.submit(0, terms.apply(at("old", "a", "memory_gb", 50)), LONG_S);
+        cell.at(1, () -> cell.leader.request(new Request.Amend(drained, 1), answer -> {}, cell.now()));
+        cell.submit(3, terms.apply(at("larger", "a", "memory_gb", 51)).withReplaces("old"), LONG_S);
+        cell.submit(6, terms.apply(at("smaller", "a", "memory_gb", 40)).withReplaces("old"), LONG_S);
+        cell.runUntil(9);
+
+        assertThat(rejection("larger").reason()).isEqualTo(Reasons.NO_CAPACITY);
+        assertThat(placement("smaller").reserved().thousandths()).isEqualTo(Map.of("a/memory_gb", 40_000L));
     }
 
     @ParameterizedTest

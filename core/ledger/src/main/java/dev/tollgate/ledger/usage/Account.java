@@ -54,10 +54,10 @@ public final class Account {
     public Map<Long, Long> heldByLease = Map.of();
 
     /** By name, what is held of each named resource. It is counted as cores are, so that {@link #coreHours} are its hours. */
-@JsonInclude(JsonInclude.Include.NON_EMPTY)
-public Map<String, Account> resources = Map.of();
+    @JsonInclude(JsonInclude.Include.NON_EMPTY)
+    public Map<String, Account> resources = Map.of();
 
-/** In the account for a label's further values: how many values have one of their own. */
+    /** In the account for a label's further values: how many values have one of their own. */
     public int valuesOpened;
 
     boolean hasDecisions() {
@@ -82,11 +82,11 @@ public Map<String, Account> resources = Map.of();
     }
 
     Account resource(String name) {
-resources = resources instanceof TreeMap ? resources : new TreeMap<>(resources);
-return resources.computeIfAbsent(name, first -> new Account());
-}
+        resources = resources instanceof TreeMap ? resources : new TreeMap<>(resources);
+        return resources.computeIfAbsent(name, first -> new Account());
+    }
 
-void grant(double spareCoreS) {
+    void grant(double spareCoreS) {
         spareCoreHours += spareCoreS / 3600;
     }
 
@@ -110,9 +110,10 @@ void grant(double spareCoreS) {
         earlier.reasons.forEach((reason, count) -> refusals.merge(reason, -count, Long::sum));
         refusals.values().removeIf(count -> count == 0);
         Map<String, Double> resourceHours = new TreeMap<>();
-resources.forEach((name, held) -> resourceHours.put(name, held.hoursSince(earlier.resources.getOrDefault(name, new Account()), fromMs, toMs, chronology)));
-resourceHours.values().removeIf(hours -> hours == 0);
-UsageRow row = new UsageRow(
+        resources.forEach((name, held) -> resourceHours.put(
+                name, held.hoursSince(earlier.resources.getOrDefault(name, new Account()), fromMs, toMs, chronology)));
+        resourceHours.values().removeIf(hours -> hours == 0);
+        UsageRow row = new UsageRow(
                 key.by().toString(),
                 key.tenant(),
                 key.place(),
@@ -127,15 +128,21 @@ UsageRow row = new UsageRow(
                 measuredGb.since(earlier.measuredGb),
                 key.label(),
                 null,
-                spareCoreHours - earlier.spareCoreHours, null, resourceHours);
+                spareCoreHours - earlier.spareCoreHours,
+                null,
+                resourceHours);
         return row.isBlank() ? null : row;
     }
 
     private double hoursSince(Account earlier, long fromMs, long toMs, Chronology chronology) {
-return Math.max(0, coreHours + unbookedCoreHours(toMs, chronology) - (earlier.coreHours + earlier.unbookedCoreHours(fromMs, chronology)));
-}
+        return Math.max(
+                0,
+                coreHours
+                        + unbookedCoreHours(toMs, chronology)
+                        - (earlier.coreHours + earlier.unbookedCoreHours(fromMs, chronology)));
+    }
 
-private double unbookedCoreHours(long nowMs, Chronology chronology) {
+    private double unbookedCoreHours(long nowMs, Chronology chronology) {
         if (chronology.lapsedMs(heldSinceMs, nowMs, 0) == 0) {
             return (double) heldMillicores * (nowMs - heldSinceMs) / 3.6e9;
         }

@@ -70,9 +70,11 @@ class MeterTest {
                                 null,
                                 null,
                                 0,
-                                null, Map.of()),
+                                null,
+                                Map.of()),
                         new UsageRow(
-                                "tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of(), 7.5, null, null, 0, null, Map.of()));
+                                "tenant", "red", null, 1, 0, 8, 16, 6, 2.0, null, Map.of(), 7.5, null, null, 0, null,
+                                Map.of()));
         assertThat(usage.rows(Grouping.LINK))
                 .containsExactly(
                         new UsageRow(
@@ -91,9 +93,11 @@ class MeterTest {
                                 null,
                                 null,
                                 0,
-                                null, Map.of()),
+                                null,
+                                Map.of()),
                         new UsageRow(
-                                "link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of(), null, null, null, 0, null, Map.of()));
+                                "link", null, "b>c", 2, 0, 0, 16, 8, null, null, Map.of(), null, null, null, 0, null,
+                                Map.of()));
         assertThat(usage.rows(Grouping.SITE))
                 .contains(new UsageRow(
                         "site", null, "c", 2, 0, 12, 0, 0, null, null, Map.of(), null, null, null, 0, null, Map.of()));
@@ -197,7 +201,8 @@ class MeterTest {
         Account.Key red = Account.Key.of(Grouping.TENANT, "red", null);
         assertThat(meter.accounts().get(red).since(new Account(), red, 0, hour(3).toEpochMilli(), Chronology.NONE))
                 .isEqualTo(new UsageRow(
-                        "tenant", "red", null, 1, 0, 4, 16, 6, 2.0, 900.0, Map.of(), 7.5, null, null, 0, null, Map.of()));
+                        "tenant", "red", null, 1, 0, 4, 16, 6, 2.0, 900.0, Map.of(), 7.5, null, null, 0, null,
+                        Map.of()));
     }
 
     @Test
@@ -215,6 +220,34 @@ class MeterTest {
         assertThat(usage.rows(Grouping.TENANT))
                 .extracting(UsageRow::usd, UsageRow::gb)
                 .containsExactly(tuple(7.5, 20.0));
+    }
+
+    @Test
+    void namedResourcesCountByTheHourAndTheirRefusalsAtTheirSite() {
+        Event.Admit plain = (Event.Admit) HISTORY.get(1);
+        Placement placement = plain.decision()
+                .placement()
+                .withReserved(new Placement.Reserved(Map.of(), Map.of(), Map.of("c", Map.of("gpus", 3.0))));
+        Decision.Blocker blocker = new Decision.Blocker("c/gpus", 2, 1);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null, Chronology.NONE);
+        meter.add(HISTORY.get(0));
+        meter.add(new Event.Admit(2, hour(1), "q1", plain.query(), new Decision.Admission("q1", placement, 0, 1)));
+        meter.add(new Event.Reject(
+                3,
+                hour(2),
+                "q2",
+                query("q2", "red"),
+                new Decision.Rejection("q2", "congested", true, null, List.of(blocker), "")));
+        meter.add(HISTORY.get(3));
+
+        for (Account.Key key :
+                List.of(Account.Key.of(Grouping.TENANT, "red", null), Account.Key.of(Grouping.SITE, null, "c"))) {
+            UsageRow row =
+                    meter.accounts().get(key).since(new Account(), key, 0, hour(5).toEpochMilli(), Chronology.NONE);
+            assertThat(row.refused()).isOne();
+            assertThat(row.resourceHours()).isEqualTo(Map.of("gpus", 6.0));
+            assertThat(row.plus(row).minus(row)).isEqualTo(row);
+        }
     }
 
     @Test

@@ -34,8 +34,9 @@ public final class UsageText {
     public static String csv(List<UsageRow> rows, boolean forChargeback) throws IOException {
         boolean wide = forChargeback || rows.stream().anyMatch(row -> row.spareCoreHours() > 0);
         String[] fixed = (wide ? COLUMNS + ",label,core_usd,spare_core_hours,spare_usd" : COLUMNS).split(",", -1);
-List<String> resources = resourcesIn(rows);
-String[] header = Stream.concat(Stream.of(fixed), resources.stream().map(name -> "resource_hours." + name)).toArray(String[]::new);
+        List<String> resources = resourcesIn(rows);
+        String[] header = Stream.concat(Stream.of(fixed), resources.stream().map(name -> "resource_hours." + name))
+                .toArray(String[]::new);
         CSVFormat format = CSVFormat.RFC4180
                 .builder()
                 .setQuoteMode(QuoteMode.NON_NUMERIC)
@@ -62,8 +63,8 @@ String[] header = Stream.concat(Stream.of(fixed), resources.stream().map(name ->
                                 plain(row.spareCoreHours()),
                                 plain(row.spareUsd()))
                         .subList(0, fixed.length));
-resources.forEach(name -> cells.add(plain(row.resourceHours().getOrDefault(name, 0.0))));
-printer.printRecord(cells);
+                resources.forEach(name -> cells.add(plain(row.resourceHours().getOrDefault(name, 0.0))));
+                printer.printRecord(cells);
             }
         }
         return text.toString();
@@ -72,29 +73,35 @@ printer.printRecord(cells);
     public static String table(String by, List<UsageRow> rows) {
         List<String[]> lines = new ArrayList<>();
         List<String> resources = resourcesIn(rows);
-lines.add(beforeTheLast(resources.stream().map(name -> "hours of " + name), printable(by),
-            "admitted",
-            "refused",
-            "core-hours",
-            "spare core-hours",
-            "GB",
-            "measured GB",
-            "USD",
-            "cores' USD",
-            "spare USD",
-            "reasons"));
+        lines.add(beforeTheLast(
+                resources.stream().map(name -> "hours of " + name),
+                printable(by),
+                "admitted",
+                "refused",
+                "core-hours",
+                "spare core-hours",
+                "GB",
+                "measured GB",
+                "USD",
+                "cores' USD",
+                "spare USD",
+                "reasons"));
         for (UsageRow row : rows) {
-            lines.add(beforeTheLast(resources.stream().map(name -> String.format(Locale.ROOT, "%,.2f", row.resourceHours().getOrDefault(name, 0.0))), heading(row),
-                String.format(Locale.ROOT, "%,d", row.admitted()),
-                String.format(Locale.ROOT, "%,d", row.refused()),
-                String.format(Locale.ROOT, "%,.2f", row.coreHours()),
-                String.format(Locale.ROOT, "%,.2f", row.spareCoreHours()),
-                String.format(Locale.ROOT, "%,.2f", row.gb()),
-                row.measuredGb() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.measuredGb()),
-                String.format(Locale.ROOT, "%,.2f", row.usd()),
-                row.coreUsd() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.coreUsd()),
-                row.spareUsd() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.spareUsd()),
-                reasons(row)));
+            lines.add(beforeTheLast(
+                    resources.stream()
+                            .map(name -> String.format(
+                                    Locale.ROOT, "%,.2f", row.resourceHours().getOrDefault(name, 0.0))),
+                    heading(row),
+                    String.format(Locale.ROOT, "%,d", row.admitted()),
+                    String.format(Locale.ROOT, "%,d", row.refused()),
+                    String.format(Locale.ROOT, "%,.2f", row.coreHours()),
+                    String.format(Locale.ROOT, "%,.2f", row.spareCoreHours()),
+                    String.format(Locale.ROOT, "%,.2f", row.gb()),
+                    row.measuredGb() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.measuredGb()),
+                    String.format(Locale.ROOT, "%,.2f", row.usd()),
+                    row.coreUsd() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.coreUsd()),
+                    row.spareUsd() == null ? "-" : String.format(Locale.ROOT, "%,.2f", row.spareUsd()),
+                    reasons(row)));
         }
         boolean priced = rows.stream().anyMatch(row -> row.coreUsd() != null);
         boolean spare = rows.stream().anyMatch(row -> row.spareCoreHours() > 0);
@@ -108,15 +115,21 @@ lines.add(beforeTheLast(resources.stream().map(name -> "hours of " + name), prin
                 .collect(Collectors.joining());
     }
 
-    private static List<String> resourcesIn(List<UsageRow> rows) { return rows.stream().flatMap(row -> row.resourceHours().keySet().stream()).distinct().sorted().toList(); }
+    private static List<String> resourcesIn(List<UsageRow> rows) {
+        return rows.stream()
+                .flatMap(row -> row.resourceHours().keySet().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
 
-private static String[] beforeTheLast(Stream<String> inserted, String... cells) {
-List<String> all = new ArrayList<>(List.of(cells));
-all.addAll(cells.length - 1, inserted.toList());
-return all.toArray(String[]::new);
-}
+    private static String[] beforeTheLast(Stream<String> inserted, String... cells) {
+        List<String> all = new ArrayList<>(List.of(cells));
+        all.addAll(cells.length - 1, inserted.toList());
+        return all.toArray(String[]::new);
+    }
 
-private static String heading(UsageRow row) {
+    private static String heading(UsageRow row) {
         String label = !row.by().startsWith(Grouping.LABEL.toString()) || row.label() != null
                 ? row.label()
                 : row.tenant() == null ? "(no label)" : "(further values)";

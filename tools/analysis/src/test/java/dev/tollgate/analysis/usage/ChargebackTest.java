@@ -56,7 +56,8 @@ class ChargebackTest {
                     null,
                     null,
                     8,
-                    null, Map.of()));
+                    null,
+                    Map.of()));
         }
         Chargeback chargeback = chargeback(PRICES).of(usage);
 
@@ -110,6 +111,7 @@ class ChargebackTest {
     }
 
     private static UsageRow row(String by, String tenant, String place, String label, double hours) {
-        return new UsageRow(by, tenant, place, 1, 0, hours, 0, 0, null, null, Map.of(), null, label, null, 0, null, Map.of());
+        return new UsageRow(
+                by, tenant, place, 1, 0, hours, 0, 0, null, null, Map.of(), null, label, null, 0, null, Map.of());
     }
 }

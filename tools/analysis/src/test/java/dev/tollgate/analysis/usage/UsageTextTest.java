@@ -20,10 +20,35 @@ class UsageTextTest {
     }
 
     @Test
+    void eachNamedResourceGetsAColumn() throws IOException {
+        List<UsageRow> rows = List.of(new UsageRow(
+                "tenant",
+                "ml",
+                null,
+                1,
+                0,
+                0,
+                0,
+                0,
+                null,
+                null,
+                Map.of(),
+                null,
+                null,
+                null,
+                0,
+                null,
+                Map.of("gpus", 6.5)));
+        assertThat(UsageText.csv(rows, false)).contains("\"measured_gb\",\"resource_hours.gpus\"\r\n", ",6.500000\r\n");
+        assertThat(UsageText.table("tenant", rows)).contains("hours of gpus", "6.50");
+    }
+
+    @Test
     void aTenantsNameStaysText() throws IOException {
         List<UsageRow> rows = List.of(" =1+1", "x;@SUM(A1)", "a\"b\n\033[2J", "data-eng").stream()
                 .map(name -> new UsageRow(
-                        "tenant", name, null, 1, 0, 0, 0, 1e-4, null, null, Map.of(), null, null, null, 0, null, Map.of()))
+                        "tenant", name, null, 1, 0, 0, 0, 1e-4, null, null, Map.of(), null, null, null, 0, null,
+                        Map.of()))
                 .toList();
         assertThat(UsageText.csv(rows, false))
                 .contains("\"' =1+1\"", "\"x;'@SUM(A1)\"", "\"a\"\"b\uFFFD\uFFFD[2J\"", "\"data-eng\"", ",0.000100,");
