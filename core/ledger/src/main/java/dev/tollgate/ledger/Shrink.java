@@ -1,5 +1,7 @@
 package dev.tollgate.ledger;
 
+import dev.tollgate.model.Quota;
+import dev.tollgate.model.KeptCores;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
 import java.util.Arrays;
@@ -26,14 +28,29 @@ public final class Shrink {
         }
         Map<Integer, Long> kept = new HashMap<>();
         Map<Integer, Long> keptOfPools = new HashMap<>();
+        long[] unkept = {millicoresOf(wanted, estate)};
         return held.map((index, amount) -> {
             Resource resource = estate.resource(index);
+            if (KeptCores.isKept(resource.name()) || KeptCores.isRest(resource.name())) {
+                long keeps = Math.min(amount, unkept[0]);
+                unkept[0] -= KeptCores.isKept(resource.name()) ? keeps : 0;
+                return keeps;
+            }
             int open = resource.isPool() ? estate.compute(resource.from()) : estate.successor(index);
             Map<Integer, Long> soFar = resource.isPool() ? keptOfPools : kept;
             long keeps = Math.min(amount, wanted.amountOf(open) - soFar.getOrDefault(open, 0L));
             soFar.merge(open, keeps, Long::sum);
             return keeps;
         });
+    }
+
+    /** At full speed. Any quota that {@link KeptCores} divide has all of it. */
+    private static long millicoresOf(Claims wanted, Estate estate) {
+        return Arrays.stream(wanted.resources())
+                .filter(index -> Quota.of(estate.resource(index).name()) == Quota.CORES)
+                .mapToLong(wanted::amountOf)
+                .max()
+                .orElse(0);
     }
 
     private static boolean namesASiteOrLink(Claims claims, Estate estate) {

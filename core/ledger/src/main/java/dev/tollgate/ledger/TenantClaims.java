@@ -1,5 +1,7 @@
 package dev.tollgate.ledger;
 
+import dev.tollgate.model.KeptCores;
+import java.util.List;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;
@@ -40,6 +42,29 @@ public final class TenantClaims {
             }
         }
         return claims;
+    }
+
+    /**
+     * The query's cores at full speed come out of what is kept for its levels, and otherwise out of the rest of each quota.
+     *
+     * @param chosen by the resource's name, how many millicores the leader chose to draw from each that is kept
+     */
+    public static Claims ofKeptCores(Estate estate, Query query, Placement placement, @Nullable Map<String, Long> chosen) {
+        List<String> quotas = estate.keptCoresOf(estate.tenants().of(query.tenant()));
+        Claims claims = Claims.NONE;
+        long left = quotas.isEmpty() ? 0 : millicores(query, placement);
+        for (String quota : quotas) {
+            boolean kept = KeptCores.isKept(quota);
+            long amount = kept ? Math.max(0, Math.min(left, chosen == null ? 0 : chosen.getOrDefault(quota, 0L))) : left;
+            claims = claims.plus(claim(estate, quota, amount));
+            left -= kept ? amount : 0;
+        }
+        return claims;
+    }
+
+    /** At full speed. */
+    public static long millicores(Query query, Placement placement) {
+        return placement.needs(query).millicores().values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** The log names a tenant's own pool by its site, and an ancestor's by the pool's name. */

@@ -134,6 +134,7 @@ final class Doubts {
         }
         Arrays.stream(TenantClaims.ofCoreHours(states.estate(), tenant, 1).resources())
                 .forEach(budget -> usable.add(states.get(budget)));
+        states.estate().keptCoresOf(tenant).forEach(quota -> usable.add(states.named(quota)));
         usable.addAll(TenantLimits.of(tenant, states).budgets());
         return usable.stream().mapToInt(state -> state.index).toArray();
     }

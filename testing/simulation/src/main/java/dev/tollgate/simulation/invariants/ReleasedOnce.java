@@ -1,5 +1,6 @@
 package dev.tollgate.simulation.invariants;
 
+import dev.tollgate.model.KeptCores;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -136,9 +137,8 @@ public final class ReleasedOnce implements Invariant {
         Map<Object, Long> actual = new HashMap<>();
         most.keySet().forEach(key -> actual.put(key, 0L));
         for (int index = 0; index < view.estate().resourceCount(); index++) {
-            // No event says what of those is paid or refunded. CoreHoursAreCharged checks them.
             if (view.reserved(index) != 0
-                    && !CoreHours.isBudget(view.estate().resource(index).name())) {
+                    && followsFromEvents(view.estate().resource(index).name())) {
                 Resource resource = view.estate().resource(index);
                 actual.merge(resource.isPool() ? new Pools(resource.from()) : index, view.reserved(index), Long::sum);
             }
@@ -155,6 +155,11 @@ public final class ReleasedOnce implements Invariant {
                                         cell, amount, name, least.getOrDefault(key, 0L), most.getOrDefault(key, 0L)));
             }
         });
+    }
+
+    /** No event says what is paid or refunded of core-hours, or drawn from kept cores. Checks of their own cover those. */
+    private static boolean followsFromEvents(String resource) {
+        return !CoreHours.isBudget(resource) && !KeptCores.isKept(resource) && !KeptCores.isRest(resource);
     }
 
     /** Of a resource that has moved, a replacement may keep under the closed index what its predecessors held there. */

@@ -1,5 +1,6 @@
 package dev.tollgate.analysis.report;
 
+import dev.tollgate.model.KeptCores;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.report.Obstacle.Kind;
@@ -231,6 +232,9 @@ final class Obstacles {
         }
         if (resource.kind() != Resource.Kind.QUOTA) {
             return resource.kind() == Resource.Kind.LINK ? Kind.LINK : Kind.SITE;
+        }
+        if (KeptCores.isKept(resource.name()) || KeptCores.isRest(resource.name())) {
+            return Kind.CORE_QUOTA;
         }
         if (CoreHours.isBudget(resource.name())) {
             return Kind.CORE_HOURS;
