@@ -16,6 +16,8 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Room for dashboards among waves of batch](protection.md)
 - [Fair spare, and what a new leader keeps](fair-spare.md)
 - [Preemption without revoking anything](preemption.md)
+- [Stopping rigid work only for what was reserved](rigid-stops.md)
+- [Charging for what ran](charging.md)
 - [Idle guarantees are lent as spare](lending-guarantees.md)
 - [Telling holders their speeds](spare-sites.md)
 - [Which holders may be slowed, and how](holders-and-speeds.md)

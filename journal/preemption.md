@@ -63,6 +63,8 @@ These ran on four cores of a busy 32-core virtual machine, once each.
 
 ## What is left
 
+[A later entry](rigid-stops.md) changed when a job is stopped.
+
 - A rigid job dies with any 2 s gap in its speeds. A longer grant would break the 3 s.
 - Nothing stops a Trino query while the router is down.
 - Each site chooses its victims alone, so a reservation at two sites may stop two jobs where one that uses both would do.

@@ -188,8 +188,9 @@ final class QueryManager {
     private @Nullable Claims asChosen(Entry.Admit admit, Claims placed, Claims takenOver) {
         Estate estate = accounts.estate();
         Claims claims = placed.plus(TenantClaims.ofPools(
-                estate, tenantOf(admit.query()), admit.decision().placement(), admit.guaranteed()))
-.plus(TenantClaims.ofKeptCores(estate, admit.query(), admit.decision().placement(), admit.guaranteed()));
+                        estate, tenantOf(admit.query()), admit.decision().placement(), admit.guaranteed()))
+                .plus(TenantClaims.ofKeptCores(
+                        estate, admit.query(), admit.decision().placement(), admit.guaranteed()));
         Claims carried = admit.carried();
         if (carried == null) {
             return claims;

@@ -1,8 +1,8 @@
 package dev.tollgate.ledger;
 
-import dev.tollgate.model.Quota;
-import dev.tollgate.model.KeptCores;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.KeptCores;
+import dev.tollgate.model.Quota;
 import dev.tollgate.model.Resource;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,15 +1,15 @@
 package dev.tollgate.ledger;
 
-import dev.tollgate.model.KeptCores;
-import java.util.List;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
+import dev.tollgate.model.KeptCores;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -49,13 +49,15 @@ public final class TenantClaims {
      *
      * @param chosen by the resource's name, how many millicores the leader chose to draw from each that is kept
      */
-    public static Claims ofKeptCores(Estate estate, Query query, Placement placement, @Nullable Map<String, Long> chosen) {
+    public static Claims ofKeptCores(
+            Estate estate, Query query, Placement placement, @Nullable Map<String, Long> chosen) {
         List<String> quotas = estate.keptCoresOf(estate.tenants().of(query.tenant()));
         Claims claims = Claims.NONE;
         long left = quotas.isEmpty() ? 0 : millicores(query, placement);
         for (String quota : quotas) {
             boolean kept = KeptCores.isKept(quota);
-            long amount = kept ? Math.max(0, Math.min(left, chosen == null ? 0 : chosen.getOrDefault(quota, 0L))) : left;
+            long amount =
+                    kept ? Math.max(0, Math.min(left, chosen == null ? 0 : chosen.getOrDefault(quota, 0L))) : left;
             claims = claims.plus(claim(estate, quota, amount));
             left -= kept ? amount : 0;
         }
@@ -64,7 +66,9 @@ public final class TenantClaims {
 
     /** At full speed. */
     public static long millicores(Query query, Placement placement) {
-        return placement.needs(query).millicores().values().stream().mapToLong(Long::longValue).sum();
+        return placement.needs(query).millicores().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     /** The log names a tenant's own pool by its site, and an ancestor's by the pool's name. */

@@ -58,7 +58,9 @@ public final class KeptCores {
     }
 
     private static long guaranteed(TenantLimit limit) {
-        double cores = limit.guaranteedCores().values().stream().mapToDouble(Double::doubleValue).sum();
+        double cores = limit.guaranteedCores().values().stream()
+                .mapToDouble(Double::doubleValue)
+                .sum();
         return Math.round(1e3 * Math.min(cores, limit.maxCores() == null ? 1e12 : limit.maxCores()));
     }
 

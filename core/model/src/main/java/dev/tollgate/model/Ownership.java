@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param loweredIn by resource index, the last version that lowered its capacity, from {@link FeatureLevel#TWO} on
  * @param raises the {@link GuaranteeRaise}s, from that level on, for cells that are new or have missed a version
  * @param restores oldest first. The list only grows.
- * @param closedKbps by name, the last capacity of each link that now has none, from {@link Capability#DEADLINES} on
+ * @param closedKbps by name, the last capacity of each link that is removed or ends at a retired site, from {@link Capability#DEADLINES} on
  */
 public record Ownership(
         int foundingCells,

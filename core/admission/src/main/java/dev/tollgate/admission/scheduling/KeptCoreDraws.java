@@ -17,7 +17,8 @@ final class KeptCoreDraws {
     private KeptCoreDraws() {}
 
     /** Returns the draws on guarantees, with these among them. */
-    static @Nullable Map<String, Long> addTo(@Nullable Map<String, Long> guaranteed, Query query, Placement placement, Room room) {
+    static @Nullable Map<String, Long> addTo(
+            @Nullable Map<String, Long> guaranteed, Query query, Placement placement, Room room) {
         List<String> quotas = quotasOf(query, room);
         if (quotas.isEmpty()) {
             return guaranteed;
@@ -45,16 +46,18 @@ final class KeptCoreDraws {
 
     /** The least that a query of so many millicores takes of the rest of a quota. */
     static long leastOf(String rest, long millicores, Query query, Room room) {
-        return millicores - quotasOf(query, room).stream()
-                .takeWhile(name -> !name.equals(rest))
-                .filter(KeptCores::isKept)
-                .mapToLong(name -> room.named(name).capacity())
-                .sum();
+        return millicores
+                - quotasOf(query, room).stream()
+                        .takeWhile(name -> !name.equals(rest))
+                        .filter(KeptCores::isKept)
+                        .mapToLong(name -> room.named(name).capacity())
+                        .sum();
     }
 
     /** No other placement would help then. */
     static boolean isToBlame(Decision.Rejection refusal) {
-        return refusal.blockedBy().stream().anyMatch(blocker -> KeptCores.isKept(blocker.resource()) || KeptCores.isRest(blocker.resource()));
+        return refusal.blockedBy().stream()
+                .anyMatch(blocker -> KeptCores.isKept(blocker.resource()) || KeptCores.isRest(blocker.resource()));
     }
 
     private static List<String> quotasOf(Query query, Room room) {

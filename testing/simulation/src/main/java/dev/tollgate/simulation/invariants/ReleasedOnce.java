@@ -1,6 +1,5 @@
 package dev.tollgate.simulation.invariants;
 
-import dev.tollgate.model.KeptCores;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,6 +11,7 @@ import dev.tollgate.model.Capability;
 import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.KeptCores;
 import dev.tollgate.model.Resource;
 import java.util.ArrayList;
 import java.util.HashMap;

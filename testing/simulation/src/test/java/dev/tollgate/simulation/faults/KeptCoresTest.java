@@ -19,8 +19,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeptCoresTest {
     private final Regions regions = new Regions(
             TenantLimit.named("dept").maxCores(10.0).build(),
-            TenantLimit.named("dashboards").parent("dept").guaranteedCores(Map.of("na0", 3.0)).build(),
-            TenantLimit.named("reports").parent("dept").guaranteedCores(Map.of("eu0", 2.0)).build(),
+            TenantLimit.named("dashboards")
+                    .parent("dept")
+                    .guaranteedCores(Map.of("na0", 3.0))
+                    .build(),
+            TenantLimit.named("reports")
+                    .parent("dept")
+                    .guaranteedCores(Map.of("eu0", 2.0))
+                    .build(),
             TenantLimit.named("batch").parent("dept").build());
 
     @ParameterizedTest
@@ -28,7 +34,10 @@ class KeptCoresTest {
     void noBatchShutsASiblingOutOfItsGuarantee(boolean preemptible) {
         int admitted = 0;
         for (int count = 0; count < 12; count++) {
-            admitted += regions.submit(query("batch", count % 3, 1).withPreemptible(preemptible)).mayRun() ? 1 : 0;
+            admitted += regions.submit(query("batch", count % 3, 1).withPreemptible(preemptible))
+                            .mayRun()
+                    ? 1
+                    : 0;
         }
 
         assertThat(admitted).isEqualTo(5);
@@ -39,7 +48,8 @@ class KeptCoresTest {
 
     @Test
     void aGuaranteedTenantHasTheRestTooButNotItsSiblingsPart() {
-        Decision.Rejection tooLarge = (Decision.Rejection) regions.submit(query("dashboards", AP, 9)).decision();
+        Decision.Rejection tooLarge =
+                (Decision.Rejection) regions.submit(query("dashboards", AP, 9)).decision();
         assertThat(tooLarge.retryable()).isFalse();
         assertThat(tooLarge.message()).contains("less the guarantees");
 
@@ -69,6 +79,8 @@ class KeptCoresTest {
     }
 
     private Query query(String tenant, int home, double cores) {
-        return regions.pinned(home, List.of("na0", "eu0", "ap0").get(home), cores).withTenant(tenant).withLeaseS(60);
+        return regions.pinned(home, List.of("na0", "eu0", "ap0").get(home), cores)
+                .withTenant(tenant)
+                .withLeaseS(60);
     }
 }

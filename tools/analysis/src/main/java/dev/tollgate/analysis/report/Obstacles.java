@@ -1,6 +1,5 @@
 package dev.tollgate.analysis.report;
 
-import dev.tollgate.model.KeptCores;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.report.Obstacle.Kind;
@@ -9,6 +8,7 @@ import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
+import dev.tollgate.model.KeptCores;
 import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
