@@ -48,4 +48,9 @@ public record TopologyView(
     public Amendment amendment() {
         return new Amendment(charter(), fencedCells);
     }
+
+    /** For a program that may be older than its cluster, and so not know that one's feature level. */
+    public Estate estateAtOwnLevel() {
+        return new Estate(new ClusterConfig(version, topology, cells, resources, FeatureLevel.LATEST, ownership, null));
+    }
 }

@@ -5,6 +5,7 @@ import dev.tollgate.spark.files.Guests;
 import dev.tollgate.spark.files.JobGate;
 import dev.tollgate.spark.settings.Caller;
 import dev.tollgate.spark.settings.Settings;
+import dev.tollgate.spark.settings.SharedToken;
 import dev.tollgate.spark.shadow.Shadow;
 import java.util.List;
 import org.apache.spark.SparkContext;
@@ -24,6 +25,7 @@ public final class TollgateExtension implements SparkSessionExtensionsProvider {
 
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
+        SharedToken.guard(extensions, SparkEnv.get().conf());
         if (Settings.isShadow(SparkEnv.get().conf())) {
             addShadow(extensions);
             return BoxedUnit.UNIT;

@@ -3,9 +3,7 @@ package dev.tollgate.relay;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.CapacityView;
-import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.relay.link.LinkRates;
@@ -66,19 +64,11 @@ final class Topologies {
         }
     }
 
-    /** The feature level is left out, since a cluster's may be newer than its relays. */
     Estate adopt(TopologyView view) {
         Integer amender = view.latest() ? amenderOf(view) : null;
         LinkRates.Rate offered = new LinkRates.Rate(view.version(), 0, amender, null);
         if (offered.supersedes(adopted)) {
-            estate = new Estate(new ClusterConfig(
-                    view.version(),
-                    view.topology(),
-                    view.cells(),
-                    view.resources(),
-                    FeatureLevel.LATEST,
-                    view.ownership(),
-                    null));
+            estate = view.estateAtOwnLevel();
             adopted = offered;
             for (String name : view.resources()) {
                 Resource resource = estate.resource(estate.resourceIndex(name));

@@ -13,6 +13,7 @@ import java.util.stream.Collectors;
 final class Bill {
     final List<JsonNode> admissions = new ArrayList<>();
     final List<JsonNode> releases = new ArrayList<>();
+    final List<JsonNode> claims = new ArrayList<>();
 
     Bill(List<JsonNode> events, String label) {
         Set<String> ids = new HashSet<>();
@@ -25,8 +26,21 @@ final class Bill {
                 admissions.add(event);
             } else if (type.equals("release") && ids.contains(event.get("id").asText())) {
                 releases.add(event);
+            } else if (type.equals("claim") && ids.contains(event.get("id").asText())) {
+                claims.add(event);
             }
         }
+    }
+
+    double plannedUsd() {
+        return admissions.stream()
+                .mapToDouble(admission -> admission.at("/decision/placement/usd").asDouble())
+                .sum();
+    }
+
+    /** With what relays have claimed. */
+    double usd() {
+        return plannedUsd() + claims.stream().mapToDouble(claim -> claim.get("usd").asDouble()).sum();
     }
 
     boolean isSettled() {

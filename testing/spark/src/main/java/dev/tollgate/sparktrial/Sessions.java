@@ -26,6 +26,7 @@ record Sessions(Trial trial) {
         new Copies(trial).writersDoNotStart();
         new Copies(trial).readersDoNotStart();
         uncheckedConnectUser();
+        connectBesideATokenForAll();
         ConnectClient connect = ConnectClient.onFreePort();
         Map<String, String> settings = new HashMap<>(LIMITS);
         settings.putAll(connect.settings());
@@ -89,17 +90,31 @@ record Sessions(Trial trial) {
     private void misspeltSetting() throws Exception {
         System.out.println("\n== a misspelt setting");
         String key = "spark.tollgate.folder.customers.allowedsites";
+        doesNotStart("misspelt", Map.of(key, "iad"), key + " is not");
+    }
+
+    private void connectBesideATokenForAll() throws Exception {
+        System.out.println("\n== Spark Connect beside a token for all tenants");
+        Path token = Files.writeString(trial.processes.folder.resolve("token"), "for-all-tenants");
+        Map<String, String> settings = new HashMap<>(ConnectClient.onFreePort().settings());
+        settings.put("spark.tollgate.tokenFile", token.toString());
+        settings.put("spark.tollgate.trustConnectUsers", "true");
+        doesNotStart("connect", settings, "could read this server's token");
+    }
+
+    private void doesNotStart(String name, Map<String, String> more, String error) throws Exception {
         Map<String, String> settings = trial.estate.settings(trial.spark::host);
-        settings.putAll(Map.of(key, "iad", "spark.master", "local"));
+        settings.putAll(more);
+        settings.put("spark.master", "local");
         try (Analyst analyst = new Analyst(
-                new DriverProcess(trial.processes, "misspelt", List.of(), "127.0.0.1", settings, Driver.class))) {
-            boolean ended = analyst.send("misspelt", Driver.EXECUTORS)
+                new DriverProcess(trial.processes, name, Lake.readOnly(trial.lake.copied()), "127.0.0.1", settings, Driver.class))) {
+            boolean ended = analyst.send(name, Driver.EXECUTORS)
                     .handle((reply, fault) -> fault != null)
                     .join();
             trial.checks.that(
                     ended
-                            && Files.readString(trial.processes.folder.resolve("misspelt.log"))
-                                    .contains(key + " is not"),
+                            && Files.readString(trial.processes.folder.resolve(name + ".log"))
+                                    .contains(error),
                     "the application started");
         }
     }

@@ -2,6 +2,7 @@ package dev.tollgate.sparktrial;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -31,6 +32,7 @@ record Stages(Trial trial, Analyst analyst) {
         coresOrLinks();
         homeIsFull();
         overBudgetBeforeItBegins();
+        marginsFitMaxUsd();
         if (!shortForm) {
             quotaIsTakenHalfway();
         }
@@ -126,6 +128,22 @@ record Stages(Trial trial, Analyst analyst) {
         System.out.printf("%n== %s%n   %s%n", label, error);
         trial.checks.that(error.contains("over_budget"), "it was not refused");
         trial.checks.that(trial.estate.bill(label).admissions.isEmpty(), "it was refused halfway");
+    }
+
+    /** Several stages read through relays, and maxUsd leaves room for half of their margins. */
+    private void marginsFitMaxUsd() throws Exception {
+        String sql = "SELECT count(DISTINCT checksum)" + AT_SIN + " AND checksum <= (SELECT max(checksum)" + AT_SIN + ")";
+        checkResult(analyst.send("its sizes are learned", sql).join(), sql);
+        Bill free = checkResult(analyst.send("with no maxUsd", sql).join(), sql);
+        double maxUsd = (free.plannedUsd() + free.usd()) / 2;
+        analyst.rows("SET spark.tollgate.maxUsd = " + String.format(Locale.ROOT, "%.9f", maxUsd));
+        Bill capped = checkResult(analyst.send("margins count toward maxUsd", sql).join(), sql);
+        analyst.rows("RESET spark.tollgate.maxUsd");
+        System.out.printf(
+                "   planned $%.6f, billed $%.6f of $%.6f, and $%.6f with no cap%n",
+                capped.plannedUsd(), capped.usd(), maxUsd, free.usd());
+        trial.checks.that(capped.claims.size() > 1, "it had only one margin");
+        trial.checks.that(capped.usd() <= maxUsd + 1e-9, "it was billed more than maxUsd");
     }
 
     /** The tenant's other query waits for the first stage's cores, and then keeps the last stage out. */

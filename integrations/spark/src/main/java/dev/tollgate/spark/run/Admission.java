@@ -3,7 +3,12 @@ package dev.tollgate.spark.run;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateException;
+import dev.tollgate.model.Allowances;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.QueryRecord;
+import java.util.Set;
+import static java.util.Objects.requireNonNull;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
@@ -45,9 +50,6 @@ final class Admission {
     /** With a deadline, a wait of 0 means as long as the deadline allows. */
     private static final double LEAST_WAIT_S = 0.5;
 
-    /** Two bills for the same transfers differ by their rounding. */
-    private static final double SAME_BILL = 1.01;
-
     /** As long as plain Spark waits for a core beside a task's data. See journal/spark-speed.md. */
     private static final double LOCAL_WAIT_S = 3;
 
@@ -56,12 +58,13 @@ final class Admission {
 
     private final Application application;
     private final Caller caller;
+    private final Spending spending;
 
     private final String statementId = UUID.randomUUID().toString();
     private volatile @Nullable String lastId;
+    private @Nullable Query lastAdmitted;
     private int asked;
     private boolean begun;
-    private double spentUsd;
 
     Admission(Application application, SparkSession session) {
         this(application, Caller.of(session, application.settings));
@@ -70,11 +73,16 @@ final class Admission {
     Admission(Application application, Caller caller) {
         this.application = application;
         this.caller = caller;
+        spending = new Spending(caller.terms().maxUsd());
         begun = DeltaCommits.anyWasMade();
         double withinS = caller.terms().finishWithinS();
         // What follows a commit must run, however late it is.
         deadline = withinS > 0 && !begun ? new Deadline(withinS, System.nanoTime()) : null;
         preemptible = caller.terms().preemptible() && !begun;
+    }
+
+    boolean isCapped() {
+        return spending.isCapped();
     }
 
     boolean hasBegun() {
@@ -106,9 +114,9 @@ final class Admission {
 
     /** Refuses now what a later stage would be refused for its bill. Returns the bill that it expects. */
     double checkBill(List<Demand> all) {
-        double usd = spentUsd;
+        double usd = 0;
         for (Demand demand : all) {
-            Decision quote = BlockingClient.await(application.client.quote(query(demand.request(), QUOTED_S, 0, usd)));
+            Decision quote = quoteBill(demand.request(), usd);
             if (quote instanceof Decision.Admission yes) {
                 usd += yes.placement().usd();
             } else if (quote instanceof Decision.Rejection no
@@ -117,11 +125,43 @@ final class Admission {
                 throw quotedRefusal(no);
             }
         }
-        return usd;
+        spending.expect(usd);
+        return spending.spentUsd() + usd;
+    }
+
+    private Decision quoteBill(Request request, double usdBefore) {
+        return BlockingClient.await(
+                application.client.quote(query(request, QUOTED_S, 0, spending.leftUsdAfter(usdBefore))));
+    }
+
+    /**
+     * Counts what relays have added to the bill of a stage that has run. Call it before the release, since only a held lease says.
+     *
+     * @param readers the sites whose relays it has used
+     * @param settled whether each of its reads was answered, so that no claim can still be on its way
+     */
+    void countClaims(Reservation stage, Set<String> readers, boolean settled) {
+        if (readers.isEmpty() || stage.placement().usd() == 0) {
+            return;
+        }
+        QueryRecord now = BlockingClient.await(application.client.get(stage.id())).record();
+        Double statedUsd = now == null || now.lease() == null ? null : now.lease().claimedUsd();
+        double usd = statedUsd == null ? 0 : statedUsd;
+        spending.claimed(settled && now != null && now.held() ? usd : Math.max(usd, wholeMarginsUsd(stage, readers)));
+    }
+
+    private double wholeMarginsUsd(Reservation stage, Set<String> readers) {
+        Query query = requireNonNull(lastAdmitted);
+        Estate estate = application.estate();
+        Allowances allowances = new Allowances(query, stage.placement(), 1);
+        double usd = readers.stream()
+                .mapToDouble(site -> Math.ceil(allowances.marginUsd(site, 1, estate) * 1e6) / 1e6)
+                .sum();
+        return Math.min(usd, requireNonNull(query.maxUsd()) - stage.placement().usd());
     }
 
     Decision quote(Request request) {
-        return BlockingClient.await(application.client.quote(query(request, request.durationS(), 0, spentUsd)));
+        return BlockingClient.await(application.client.quote(query(request, request.durationS(), 0, spending.leftUsdAfter(0))));
     }
 
     /**
@@ -172,11 +212,11 @@ final class Admission {
         if (!begun && application.precedence.anyAhead(caller.tenant(), wide.likelySites())) {
             return null;
         }
-        var wideQuote = application.client.quote(query(wide, wide.durationS(), 0, spentUsd));
-        var narrowQuote = application.client.quote(query(narrow, narrow.durationS(), 0, spentUsd));
+        var wideQuote = application.client.quote(query(wide, wide.durationS(), 0, spending.leftUsdAfter(0)));
+        var narrowQuote = application.client.quote(query(narrow, narrow.durationS(), 0, spending.leftUsdAfter(0)));
         if (BlockingClient.await(wideQuote) instanceof Decision.Admission more
                 && BlockingClient.await(narrowQuote) instanceof Decision.Admission fewer
-                && more.placement().usd() <= fewer.placement().usd() * SAME_BILL) {
+                && more.placement().usd() <= fewer.placement().usd() * Spending.SAME_BILL) {
             Reservation answer = submit(wide, wide.finishWithinS() == null ? 0 : LEAST_WAIT_S);
             return answer.record().decision() instanceof Decision.Admission ? answer : null;
         }
@@ -184,7 +224,10 @@ final class Admission {
     }
 
     private Reservation submit(Request request, double waitS) {
-        Query query = query(request, request.durationS(), waitS, spentUsd);
+        Double maxUsd = spending.forStage(() -> quoteBill(request, 0) instanceof Decision.Admission yes
+                ? yes.placement().usd()
+                : Double.POSITIVE_INFINITY);
+        Query query = query(request, request.durationS(), waitS, maxUsd);
         asked++;
         lastId = query.id();
         Reservation answer;
@@ -199,7 +242,8 @@ final class Admission {
         }
         if (answer.record().decision() instanceof Decision.Admission yes) {
             begun = true;
-            spentUsd += yes.placement().usd();
+            lastAdmitted = query;
+            spending.admitted(yes.placement().usd());
             LOG.info(
                     "{} runs with {} for ${}",
                     answer.id(),
@@ -238,7 +282,7 @@ final class Admission {
                 + no.reason();
     }
 
-    private Query query(Request request, double durationS, double waitS, double usdBefore) {
+    private Query query(Request request, double durationS, double waitS, @Nullable Double maxUsd) {
         Settings settings = application.settings;
         Terms terms = caller.terms();
         Map<String, String> labels = new HashMap<>(Map.of("engine", "spark", Holder.LABEL, HOLDER));
@@ -256,7 +300,7 @@ final class Admission {
                 .maxWaitS(waitS)
                 .finishWithinS(request.finishWithinS())
                 .preemptible(preemptible)
-                .maxUsd(terms.maxUsd() == null ? null : Math.max(0, terms.maxUsd() - usdBefore))
+                .maxUsd(maxUsd)
                 .leaseS(settings.leaseS())
                 .computeSites(List.copyOf(request.computeSites()))
                 .build();

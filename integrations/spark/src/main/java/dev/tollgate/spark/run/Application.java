@@ -3,6 +3,7 @@ package dev.tollgate.spark.run;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
@@ -167,6 +168,11 @@ public final class Application extends SparkListener {
             topologyNanos = System.nanoTime();
         }
         return topology;
+    }
+
+    /** As it is now. */
+    Estate estate() {
+        return BlockingClient.await(client.topology()).estateAtOwnLevel();
     }
 
     /** Spark's own limit on what is collected, since these rows bypass it. */

@@ -62,7 +62,7 @@ final class QueryRun {
         application.runningQueries.incrementAndGet();
         try {
             admission.await(this::checkBill);
-            while (!progress.isDone(fragments.get(fragments.size() - 1))) {
+            while (!isDone()) {
                 Stage next = admission.await(this::admitNext);
                 Throwable fault = next.run();
                 if (fault != null) {
@@ -71,12 +71,22 @@ final class QueryRun {
                     sizes.stageEnded();
                     ranOutOfTime = false;
                 }
+                if (admission.isCapped() && (moreFollows || !isDone())) {
+                    admission.await(() -> {
+                        next.countClaims(fault == null);
+                        return true;
+                    });
+                }
             }
             succeeded = true;
         } finally {
             application.runningQueries.decrementAndGet();
             release(succeeded, moreFollows);
         }
+    }
+
+    private boolean isDone() {
+        return progress.isDone(fragments.get(fragments.size() - 1));
     }
 
     private void release(boolean succeeded, boolean moreFollows) {

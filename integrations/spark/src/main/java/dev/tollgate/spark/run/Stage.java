@@ -106,6 +106,11 @@ final class Stage {
                 : Cancellation.during(application.context, fetches);
     }
 
+    /** {@code succeeded} is whether {@link #run} found no fault. */
+    void countClaims(boolean succeeded) {
+        statement.admission.countClaims(reservation, traffic.sites(), succeeded);
+    }
+
     /** The sites and links of its placement. */
     Set<String> resources() {
         return resourcesOf(placement.parts().stream());

@@ -47,6 +47,11 @@ final class Traffic {
         return application.relay(site);
     }
 
+    /** Those whose relays it has been given for reads that cross a link. */
+    Set<String> sites() {
+        return Set.copyOf(sites);
+    }
+
     /** For a job whose reads have been given their relays. */
     Report reportAt(String site) {
         if (!sites.contains(site) || site.equals(application.settings.home())) {

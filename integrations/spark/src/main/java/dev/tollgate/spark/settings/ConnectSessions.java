@@ -27,12 +27,19 @@ final class ConnectSessions {
                 .findAny();
     }
 
+    static boolean serverHasStarted() {
+        return service().map(service -> (Boolean) call(service, "started")).orElse(false);
+    }
+
     private static Optional<Map<?, ?>> holders() {
+        return service().map(service -> (Map<?, ?>) call(call(service, "sessionManager"), "sessionStore"));
+    }
+
+    private static Optional<Object> service() {
         try {
             // By the thread's own loader, since it may have come with --packages.
             Class<?> service = ClassUtils.getClass("org.apache.spark.sql.connect.service.SparkConnectService$");
-            Object manager = call(FieldUtils.readStaticField(service, "MODULE$"), "sessionManager");
-            return Optional.of((Map<?, ?>) call(manager, "sessionStore"));
+            return Optional.of(FieldUtils.readStaticField(service, "MODULE$"));
         } catch (ClassNotFoundException absent) {
             return Optional.empty();
         } catch (IllegalAccessException fault) {

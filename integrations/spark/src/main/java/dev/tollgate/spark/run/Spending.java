@@ -1,0 +1,67 @@
+package dev.tollgate.spark.run;
+
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** What one statement has been billed, and so how much of its {@code maxUsd} each further stage may use. */
+final class Spending {
+    /** Two bills for the same transfers differ by their rounding. */
+    static final double SAME_BILL = 1.01;
+
+    /** More than the fixed parts of a statement's margins. */
+    private static final double SLACK_USD = 0.01;
+
+    private final @Nullable Double maxUsd;
+    private double spentUsd;
+
+    /** The quoted bill of the stages that are yet to be admitted. */
+    private double expectedUsd;
+
+    Spending(@Nullable Double maxUsd) {
+        this.maxUsd = maxUsd;
+    }
+
+    boolean isCapped() {
+        return maxUsd != null;
+    }
+
+    double spentUsd() {
+        return spentUsd;
+    }
+
+    void expect(double usd) {
+        expectedUsd = usd;
+    }
+
+    void admitted(double plannedUsd) {
+        spentUsd += plannedUsd;
+        expectedUsd = Math.max(0, expectedUsd - plannedUsd);
+    }
+
+    /** What relays have added to a stage's bill. */
+    void claimed(double usd) {
+        spentUsd += usd;
+    }
+
+    /** Null is no limit. */
+    @Nullable
+    Double leftUsdAfter(double moreUsd) {
+        return maxUsd == null ? null : Math.max(0, maxUsd - spentUsd - moreUsd);
+    }
+
+    /**
+     * The next stage's {@code max_usd}. Its margin would take all that this allows, so where money is short, the later stages'
+     * bills are kept back.
+     *
+     * @param quoteUsd the stage's own bill, or infinity if that is not known
+     */
+    @Nullable
+    Double forStage(DoubleSupplier quoteUsd) {
+        Double leftUsd = leftUsdAfter(0);
+        if (leftUsd == null || expectedUsd == 0 || leftUsd >= 2 * expectedUsd + SLACK_USD) {
+            return leftUsd;
+        }
+        double ownUsd = quoteUsd.getAsDouble();
+        return Math.min(leftUsd, Math.max(ownUsd * SAME_BILL, ownUsd + leftUsd - expectedUsd));
+    }
+}
