@@ -74,7 +74,6 @@ All by argument.
 
 - A query that reads over a priced link is billed a quarter more, and 256 KiB for each site, whether it reads that or not. Its first read at each site waits for a commit.
 - A restart of the reader's relay fails its queries, and a move or a shrink pays again for unread bytes.
-- Spark's `maxUsd` adds up its stages' planned bills. Each stage's margin keeps within what those leave, but the next stage does not know of it.
 
 **The aim was fewer lines, and it was missed.** The estimate was 300 lines out and 120 in. It left out borrowing a budget, the partial margin and the event.
 

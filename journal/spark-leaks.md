@@ -55,3 +55,21 @@ Options and settings are the wide part: Spark hands both to Hadoop, which has se
 | Read the token once, and delete the file | Code in the same JVM can read memory, and executors need the token too. |
 | A token for each user | The server would hold them all. |
 | Refuse the same things in every application | An application's own code may read its own token. |
+
+## What no statement shows
+
+**Spark Connect.** A client's plan carries serialized functions, which the server loads before any extension sees the plan. So such a server may hold no token for all tenants, and does not start with one.
+If Connect's plugin has started already, the extension refuses the first session. Otherwise it names an interceptor whose constructor throws, since a server that starts later makes those before it listens.
+
+| option | why it lost |
+| --- | --- |
+| A proxy beside the server adds the token. | Code in the server can call the proxy, and so act for any tenant. |
+| Each client brings its own token. | They would all lie in one process's memory. |
+| Refuse functions and artifacts in an interceptor. | That needs a list of what is harmless in every message of the protocol, and one miss gives the token away. |
+
+**Hive's `set:system:`.** On a real server, a Thrift client set a system property of the whole process as it connected. Such properties choose Java's proxy and whom it trusts. Hive has no hook before that, so the extension
+replaces the process's properties by ones that refuse a write from Hive's session. The connection then fails. `set:hiveconf:` reaches only that session, whose statements were refused already.
+
+**Shadow mode** checked nothing, and held the same token. It cannot refuse just some statements without its checks of paths, so with such a token it refuses every user who logged in.
+
+Nothing checks that the token of a server with a `tenant` is for that tenant alone.

@@ -8,9 +8,6 @@ A reviewer that was a model found it by reading. On a real Thrift server, `SELEC
 
 **Fix.** [A user who logged in may name no code](../spark-leaks.md#a-thrift-servers-users), and no file outside the known folders.
 
-**Test.** `GuestsTest`, and `testing/spark/run thrift`.
+Three ways in were left, and are [closed too](../spark-leaks.md#what-no-statement-shows): Spark Connect, system properties that a Thrift client sets as it connects, and shadow mode.
 
-## What cannot be cured
-
-- **Spark Connect.** A client's plan carries serialized functions, which the server loads before any extension sees the plan, and its artifacts are classes. To refuse only some would promise what does not hold. `trustConnectUsers` therefore trusts the clients with the token, and the manual says so.
-- **Hive's own part of a connection.** Hive acts on a URL's `set:system:` and `set:hiveconf:` parameters before Spark has a session. The extension refuses the statements of a session that has a forbidden setting, but sees no system property. We read this, and did not try it.
+**Tests.** `GuestsTest`, `SharedTokenTest`, and `testing/spark/run thrift` and `sessions`.
