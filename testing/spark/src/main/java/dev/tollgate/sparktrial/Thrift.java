@@ -91,7 +91,7 @@ record Thrift(Trial trial, Path distribution) {
         String answer = printedBy("open", List.of("-cp", classPath(), source, port));
         String seen = beeline(port + "/", "dave", List.of("VALUES ('it is ${system:trial.mark}.')"));
         trial.checks.that(
-                answer.contains("may not set the system property") && seen.contains("it is ."),
+                answer.contains("may not set the system property") && seen.contains("| it is ${"),
                 "a connection set a system property");
     }
 
