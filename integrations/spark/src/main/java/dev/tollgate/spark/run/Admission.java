@@ -1,17 +1,17 @@
 package dev.tollgate.spark.run;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Allowances;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.QueryRecord;
-import java.util.Set;
-import static java.util.Objects.requireNonNull;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.settings.Caller;
@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -144,8 +145,10 @@ final class Admission {
         if (readers.isEmpty() || stage.placement().usd() == 0) {
             return;
         }
-        QueryRecord now = BlockingClient.await(application.client.get(stage.id())).record();
-        Double statedUsd = now == null || now.lease() == null ? null : now.lease().claimedUsd();
+        QueryRecord now =
+                BlockingClient.await(application.client.get(stage.id())).record();
+        Double statedUsd =
+                now == null || now.lease() == null ? null : now.lease().claimedUsd();
         double usd = statedUsd == null ? 0 : statedUsd;
         spending.claimed(settled && now != null && now.held() ? usd : Math.max(usd, wholeMarginsUsd(stage, readers)));
     }
@@ -161,7 +164,8 @@ final class Admission {
     }
 
     Decision quote(Request request) {
-        return BlockingClient.await(application.client.quote(query(request, request.durationS(), 0, spending.leftUsdAfter(0))));
+        return BlockingClient.await(
+                application.client.quote(query(request, request.durationS(), 0, spending.leftUsdAfter(0))));
     }
 
     /**

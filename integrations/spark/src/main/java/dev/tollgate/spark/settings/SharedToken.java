@@ -37,8 +37,9 @@ public final class SharedToken {
     }
 
     private static PlacementException connectRefusal() {
-        return new PlacementException("A Spark Connect client runs its own code on the server, and could read this server's"
-                + " token, which acts for every tenant." + CURE);
+        return new PlacementException(
+                "A Spark Connect client runs its own code on the server, and could read this server's"
+                        + " token, which acts for every tenant." + CURE);
     }
 
     /** A Connect server makes its interceptors before it listens. */
@@ -53,8 +54,9 @@ public final class SharedToken {
         @Override
         public LogicalPlan apply(LogicalPlan plan) {
             if (!CurrentUserContext.getCurrentUserOrEmpty().isEmpty()) {
-                throw new PlacementException("In shadow mode, a user's code could read this server's token, which acts for"
-                        + " every tenant." + CURE);
+                throw new PlacementException(
+                        "In shadow mode, a user's code could read this server's token, which acts for"
+                                + " every tenant." + CURE);
             }
             return plan;
         }
@@ -80,10 +82,11 @@ public final class SharedToken {
         @Override
         public synchronized Object setProperty(String key, String value) {
             if (StackWalker.getInstance()
-                    .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(SESSION)
-                            && frame.getMethodName().equals("setVariable")))) {
-                throw new PlacementException("A connection may not set the system property " + key + ", since it could then"
-                        + " read this server's token, which acts for every tenant.");
+                    .walk(frames ->
+                            frames.anyMatch(frame -> frame.getClassName().equals(SESSION)
+                                    && frame.getMethodName().equals("setVariable")))) {
+                throw new PlacementException("A connection may not set the system property " + key
+                        + ", since it could then" + " read this server's token, which acts for every tenant.");
             }
             return super.setProperty(key, value);
         }
