@@ -47,6 +47,7 @@ public final class DecisionTimes {
         return micros.get(place(band, phase)) / 1e6;
     }
 
+    @SuppressWarnings("EnumOrdinal") // The table is made from the enum.
     private static int place(int band, Phase phase) {
         return band * PHASES + phase.ordinal();
     }
