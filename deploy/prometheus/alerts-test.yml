@@ -38,6 +38,8 @@ tests:
       - {series: 'up{job="tollgate", node="ams-agent-1"}', values: 1x5}
       - {series: 'tollgate_resource_reachable{resource="fra"}', values: 0x5}
       - {series: 'tollgate_resource_capacity{resource="fra"}', values: 9x5}
+      - {series: 'tollgate_resource_reachable{resource="fra/gpus"}', values: 0x5}
+      - {series: 'tollgate_resource_capacity{resource="fra/gpus"}', values: 9x5}
       - {series: 'tollgate_resource_reachable{resource="ams>fra"}', values: 0x5}
       - {series: 'tollgate_resource_capacity{resource="ams>fra"}', values: 9x5}
       - {series: 'tollgate_resource_reachable{resource="ams"}', values: 1x5}

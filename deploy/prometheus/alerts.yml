@@ -34,7 +34,7 @@ groups:
       - alert: TollgateSiteUnreachable
         # A site whose workers stopped first has no healthy capacity. Leaders of older releases give no other figure.
         expr: >
-          max by (resource) (tollgate_resource_reachable{resource!~".*[>:].*"} == 0
+          max by (resource) (tollgate_resource_reachable{resource!~".*[>:/].*"} == 0
             and (tollgate_resource_configured > 0 or tollgate_resource_capacity > 0))
         for: 1m
         labels: {severity: page}
