@@ -121,11 +121,23 @@ final class Bottlenecks {
             freeMillicores += free;
             for (int index = 0; index < demand.tasks.length; index++) {
                 FlowTask task = demand.tasks[index];
-                if (task.mayRunAt(site) && (!task.whole() || task.millicores() <= generous(free))) {
-                    millicoresByTask[index] += generous(free);
-                }
+                double most = task.mayRunAt(site) ? mostMillicores(task, site, generous(free), room) : 0;
+                millicoresByTask[index] += !task.whole() || task.millicores() <= most ? most : 0;
             }
         }
+    }
+
+    /** The task's cores at the site go with their share of its named resources. */
+    private double mostMillicores(FlowTask task, int site, double free, AvailableCapacity room) {
+        double[] named = task.named();
+        for (int kind = 0; kind < named.length; kind++) {
+            if (named[kind] > 0) {
+                free = Math.min(
+                        free,
+                        task.millicores() * generous((double) room.free(network.named[site][kind])) / named[kind]);
+            }
+        }
+        return free;
     }
 
     private double free(int link, AvailableCapacity room) {

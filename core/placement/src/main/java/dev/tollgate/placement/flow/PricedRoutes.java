@@ -1,5 +1,6 @@
 package dev.tollgate.placement.flow;
 
+import dev.tollgate.model.Estate;
 import dev.tollgate.placement.AvailableCapacity;
 import dev.tollgate.placement.Costs;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ final class PricedRoutes {
 
     final RouteTrees towardSites;
     private final RouteTrees towardCores;
+    private final RouteTrees towardCoresAndResources;
 
     /** @param earlier if given, its trees toward sites are kept */
     PricedRoutes(
@@ -43,16 +45,38 @@ final class PricedRoutes {
         }
         this.lengths = lengths;
         towardSites = earlier == null ? RouteTrees.towardSites(network, lengths) : earlier.towardSites;
-        towardCores = new RouteTrees(
+        towardCores = towardCheapest(sitePrices, network, lengths);
+        towardCoresAndResources = network.sitesWith.length == 0
+                ? towardCores
+                : towardCheapest(plusResources(sitePrices, network, room, costs), network, lengths);
+    }
+
+    private static RouteTrees towardCheapest(double[] sitePrices, FlowNetwork network, double[] lengths) {
+        return new RouteTrees(
                 CLASSES,
                 number -> RouteTree.towardCheapest(
                         sitePrices, Math.scalb(1.0, LOWEST_EXPONENT + number), network, lengths));
     }
 
+    /** Each millicore comes with as much of a named resource as the site has for one. Not all work needs each, so none blocks a site. */
+    private static double[] plusResources(
+            double[] sitePrices, FlowNetwork network, AvailableCapacity room, Costs costs) {
+        double[] prices = sitePrices.clone();
+        for (int site = 0; site < network.sites; site++) {
+            double millicores = PROBE * (double) room.capacity(network.compute[site]);
+            for (int stock : network.named[site]) {
+                if (stock != Estate.NONE && millicores > 0 && room.capacity(stock) > 0) {
+                    prices[site] += costs.cost(stock, PROBE * (double) room.capacity(stock)) / millicores;
+                }
+            }
+        }
+        return prices;
+    }
+
     /** The routes to wherever it is cheapest to run such work, the way there included. */
-    RouteTree towardCores(double millicoresPerKbps) {
+    RouteTree towardCores(double millicoresPerKbps, boolean withResources) {
         int number = Math.getExponent(millicoresPerKbps * Math.sqrt(2)) - LOWEST_EXPONENT;
-        return towardCores.get(Math.max(0, Math.min(CLASSES - 1, number)));
+        return (withResources ? towardCoresAndResources : towardCores).get(Math.max(0, Math.min(CLASSES - 1, number)));
     }
 
     /** Of one unit. Where less than the probe is free, the price rises in proportion. */

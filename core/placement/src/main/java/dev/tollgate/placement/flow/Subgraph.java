@@ -45,7 +45,7 @@ final class Subgraph {
         for (Commodity member : task.members()) {
             kbps += member.kbps();
         }
-        RouteTree towardCores = priced.towardCores(task.millicores() / kbps);
+        RouteTree towardCores = priced.towardCores(task.millicores() / kbps, task.named().length > 0);
         for (Commodity member : task.members()) {
             for (int copy : member.copies()) {
                 towardCores.addRoute(copy, scope);
