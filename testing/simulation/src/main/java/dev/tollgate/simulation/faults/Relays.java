@@ -67,13 +67,13 @@ final class Relays implements Watcher {
 
     /** From 24 MB to 22 GB, so that caps and budgets refuse some. */
     private void resend(int cell, Request.ClaimAllowance first, List<String> route) {
-        for (long round = first.run() % 4; round > 0 && running.getAsBoolean(); round--) {
-            long bytes = (long) (Math.pow(30, 4 + round) / first.scale());
+        for (int round = (int) (first.run() % 4); round > 0 && running.getAsBoolean(); round--) {
+            long bytes = (long) (Math.pow(30, 4.0 + round) / first.scale());
             Map<String, Long> byLink =
                     Allowances.links(route).stream().collect(Collectors.toMap(link -> link, link -> bytes));
             Request more = new Request.ClaimAllowance(first.id(), first.site(), first.run(), first.scale(), byLink);
             calls.plan(
-                    world.scheduler().now() + round * 20 * Timeline.MILLISECOND,
+                    world.scheduler().now() + round * 20L * Timeline.MILLISECOND,
                     () -> world.ask(world.group(cell).siteOf(0), cell, more, answer -> {}));
         }
     }
