@@ -29,15 +29,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What this cell runs or has booked on each resource, and when that is expected to end. Queries that are planned to end
  * together are summed, so no question about the future reads them one by one. Most resources are never asked about, so a
- * query is only listed under each, and summed when a question comes. A large cell in which nobody waits does not even
- * list its leases, and takes them up as a new leader does.
+ * query is only listed under each, and summed when a question comes.
  */
 final class RunningQueries {
-    /** So many leases are taken up at once, and as many in each sweep. Answers are too low until then, but promise nothing. */
-    static final int TAKEN_UP_AT_ONCE = 10_000;
-
-    /** Of more than those, all are forgotten once no question has come for this long. */
-    static final long KEPT_FOR = 300 * Timeline.SECOND;
+    /** A new leader takes up so many of its predecessors' queries at once, and as many in each sweep. No promise rests on them. */
+    static final int INHERITED_AT_ONCE = 10_000;
 
     /** Many are listed together, since the lists are then in the cache. The shortest queries have ended by then. */
     private static final int MOST_UNLISTED = 4096;
@@ -98,13 +94,9 @@ final class RunningQueries {
     private final ResourceStates states;
     private final Timeline time;
     private final LiveLeases leases;
-    private Map<String, Running> running = new HashMap<>();
+    private final Map<String, Running> running = new HashMap<>();
     private final List<Running> unlisted = new ArrayList<>();
-    private Queue<HeldLease> toTakeUp = new ArrayDeque<>();
-    /** Otherwise it knows only of bookings. */
-    private boolean followsLeases;
-
-    private long askedAt = Timeline.LONG_AGO;
+    private final Queue<HeldLease> inherited;
 
     /** By the resource's name, since a move changes its index. */
     private final Map<String, Use> uses = new HashMap<>();
@@ -115,42 +107,16 @@ final class RunningQueries {
         states = context.states();
         time = context.time();
         leases = context.leases();
-        if (leases.all().size() <= TAKEN_UP_AT_ONCE) {
-            followLeases();
-        }
+        inherited = new ArrayDeque<>(leases.all());
+        inheritSome(tenant -> {});
     }
 
-    private void followLeases() {
-        followsLeases = true;
-        toTakeUp = new ArrayDeque<>(leases.all());
-        takeUpSome(tenant -> {});
-    }
-
-    /** Tells the tenants of those that it takes up. */
-    void sweep(boolean anyWaits, Consumer<String> tenants) {
-        if (followsLeases && !anyWaits && running.size() > TAKEN_UP_AT_ONCE && time.now() - askedAt > KEPT_FOR) {
-            followsLeases = false;
-            running = new HashMap<>();
-            toTakeUp = new ArrayDeque<>();
-            unlisted.clear();
-            uses.clear();
-            Arrays.fill(byIndex, null);
-        }
-        takeUpSome(tenants);
-    }
-
-    /** The query is decided, and has its lease if it was admitted. */
-    void decided(String id) {
-        if (!followsLeases) {
-            remove(id);
-        }
-    }
-
-    private void takeUpSome(Consumer<String> tenants) {
-        for (int taken = 0; taken < TAKEN_UP_AT_ONCE && !toTakeUp.isEmpty(); taken++) {
-            HeldLease lease = leases.find(toTakeUp.remove().id());
+    /** Takes up some of the queries that earlier leaders admitted, and tells their tenants. */
+    void inheritSome(Consumer<String> tenants) {
+        for (int taken = 0; taken < INHERITED_AT_ONCE && !inherited.isEmpty(); taken++) {
+            HeldLease lease = leases.find(inherited.remove().id());
             Run run = lease == null ? null : lease.run();
-            if (lease != null && run != null && !running.containsKey(lease.id())) {
+            if (lease != null && run != null) {
                 long end = endIn(run.expectedS() - (states.ledger().clockMs() - run.fromMs()) / 1e3);
                 double work = Rank.workOf(run.cores(), run.expectedS());
                 add(lease.id(), new Running(run.tenant(), run.value(), work, lease.claims(), end));
@@ -199,10 +165,6 @@ final class RunningQueries {
     }
 
     private Use useOf(int resource) {
-        askedAt = time.now();
-        if (!followsLeases) {
-            followLeases();
-        }
         listAll();
         Use use = unsummedUseOf(resource);
         for (Running query : use.unsummed) {

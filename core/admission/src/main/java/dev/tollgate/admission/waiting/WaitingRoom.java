@@ -73,7 +73,7 @@ public final class WaitingRoom {
     }
 
     public void sweep() {
-        running.sweep(!stays.isEmpty(), turns::loadChanged);
+        running.inheritSome(turns::loadChanged);
         turns.weighted().sweep();
         owed.sweep();
         holds.sweep();
@@ -201,7 +201,6 @@ public final class WaitingRoom {
     }
 
     public void finished(Attempt attempt) {
-        running.decided(attempt.query.id());
         forecasts.stopAsking(attempt);
         if (attempt.waits > 0) {
             remove(attempt);

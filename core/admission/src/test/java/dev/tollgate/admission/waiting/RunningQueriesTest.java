@@ -20,6 +20,7 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.placement.Planner;
 import dev.tollgate.placement.Verdict;
 import dev.tollgate.pricing.LearnedPricing;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,59 +74,27 @@ class RunningQueriesTest implements Outbox {
     @Test
     void aNewLeaderTakesUpManyQueriesInStepsAndSkipsThoseThatEndMeanwhile() {
         LeaderContext first = open(1);
-        int count = RunningQueries.TAKEN_UP_AT_ONCE + 100;
-        List<Entry> completions = IntStream.range(0, count / 2)
-                .<Entry>mapToObj(half -> new Entry.Complete("q" + 2 * half, null, null))
-                .toList();
-        ledger.apply(new Batch(1, 1, 0, admissions(first, 0, count)));
+        Planner planner = first.pricing().newPlanner();
+        int count = RunningQueries.INHERITED_AT_ONCE + 100;
+        List<Entry> admissions = new ArrayList<>();
+        List<Entry> completions = new ArrayList<>();
+        for (int number = 0; number < count; number++) {
+            Verdict.Place place = (Verdict.Place) planner.plan(query(number), 1, first.states());
+            admissions.add(new Entry.Admit(query(number), place.admission()));
+            if (number % 2 == 0) {
+                completions.add(new Entry.Complete("q" + number, null, null));
+            }
+        }
+        ledger.apply(new Batch(1, 1, 0, admissions));
 
         LeaderContext second = open(2);
         RunningQueries running = new RunningQueries(second);
-        assertThat(running.heldBy("default", 0)).isEqualTo(1000L * RunningQueries.TAKEN_UP_AT_ONCE);
+        assertThat(running.heldBy("default", 0)).isEqualTo(1000L * RunningQueries.INHERITED_AT_ONCE);
 
         second.leases().removeReleased(ledger.apply(new Batch(2, 1, 0, completions)));
         IntStream.range(0, count / 2).forEach(half -> running.remove("q" + 2 * half));
-        running.sweep(false, tenant -> {});
+        running.inheritSome(tenant -> {});
         assertThat(running.heldBy("default", 0)).isEqualTo(1000L * count / 2);
-    }
-
-    @Test
-    void aLargeCellThatNobodyAsksForgetsItsLeasesAndLaterCountsEachOnce() {
-        LeaderContext context = open(1);
-        RunningQueries running = new RunningQueries(context);
-        int many = RunningQueries.TAKEN_UP_AT_ONCE + 100;
-        admit(context, running, 0, many, 1);
-        assertThat(running.heldBy("default", 0)).isEqualTo(1000L * many);
-
-        context.time().moveTo(RunningQueries.KEPT_FOR + 1);
-        running.sweep(true, tenant -> {});
-        assertThat(running.remove("q0")).isEqualTo("default");
-        running.sweep(false, tenant -> {});
-        admit(context, running, many, many + 50, 2);
-        assertThat(running.remove("q1")).isNull();
-        assertThat(running.remove("q" + many)).isNull();
-
-        running.add(new Attempt(query(-1), 1, 0, 0, false), Claims.of(0, 7));
-        assertThat(running.heldBy("default", 0)).isEqualTo(1000L * RunningQueries.TAKEN_UP_AT_ONCE + 7);
-        running.sweep(false, tenant -> {});
-        assertThat(running.heldBy("default", 0)).isEqualTo(1000L * (many + 50) + 7);
-    }
-
-    private void admit(LeaderContext context, RunningQueries running, int from, int to, long seq) {
-        List<Entry> admissions = admissions(context, from, to);
-        IntStream.range(from, to)
-                .forEach(number -> running.add(new Attempt(query(number), 1, 0, 0, false), Claims.of(0, 1000)));
-        context.leases().add(ledger.apply(new Batch(1, seq, 0, admissions)));
-        IntStream.range(from, to).forEach(number -> running.decided("q" + number));
-    }
-
-    private static List<Entry> admissions(LeaderContext context, int from, int to) {
-        Planner planner = context.pricing().newPlanner();
-        return IntStream.range(from, to)
-                .mapToObj(RunningQueriesTest::query)
-                .<Entry>map(query ->
-                        new Entry.Admit(query, ((Verdict.Place) planner.plan(query, 1, context.states())).admission()))
-                .toList();
     }
 
     @Override
