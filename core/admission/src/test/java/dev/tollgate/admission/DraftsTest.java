@@ -21,6 +21,7 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.placement.Verdict;
 import dev.tollgate.pricing.Policies;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -182,7 +183,8 @@ class DraftsTest implements Outbox {
         drafts.make(queue(100, 20), Intake.TURN);
         assertThat(drafts.standing(0)).isNull();
 
-        List<Attempt> due = queue(100, 1);
+        List<Attempt> due = new ArrayList<>(queue(100, 1));
+        due.set(40, new Attempt(due.get(40).query, 1, 60, 0, false));
         due.get(40).waits = 1;
         drafts.make(due, Intake.TURN);
         assertThat(drafts.standing(39)).isNotNull();

@@ -81,4 +81,29 @@ class PlannerThreadsTest {
                 .allMatch(result -> result.outcome().equals("admit"));
         assertThat(plannedByLeader).containsOnly("replacement");
     }
+
+    @Test
+    void theLeaderPlansNoQueryThatADeadSiteRefuses() {
+        cell.deadSites.add("a");
+        cell.submit(1.2, query("hopes", 1), 100);
+        cell.submit(5, query("late", 1), 100);
+        cell.runUntil(6);
+
+        assertThat(cell.results.values())
+                .hasSize(2)
+                .allMatch(result -> result.outcome().equals("unreachable"));
+        assertThat(cell.results.get("hopes").atS()).isGreaterThan(1.5);
+        assertThat(plannedByLeader).isEmpty();
+    }
+
+    @Test
+    void aSiteThatComesBackWhileItsRefusalIsDraftedAdmitsTheQuery() {
+        cell.draftingTime = Timeline.SECOND;
+        cell.deadSites.add("a");
+        cell.submit(5, query("q", 1), 100);
+        cell.at(5.01, cell.deadSites::clear);
+        cell.runUntil(8);
+
+        assertThat(cell.results.get("q").outcome()).isEqualTo("admit");
+    }
 }

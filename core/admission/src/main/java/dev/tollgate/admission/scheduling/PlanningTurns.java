@@ -49,6 +49,8 @@ public final class PlanningTurns {
     /** The turn whose drafts are being made, while the leader takes its next inputs. */
     private List<Attempt> drafting = List.of();
 
+    private long recoveriesWhenDrafted;
+
     private long slowTurnAt = Timeline.LONG_AGO;
     private long waitersRestUntil = Timeline.LONG_AGO;
 
@@ -177,6 +179,7 @@ public final class PlanningTurns {
         int threads = load.threadsFor(due.size(), context.beat().length());
         if (drafts.begin(due, fewest, threads, before + (handsOver ? 2 * turn : turn))) {
             drafting = due;
+            recoveriesWhenDrafted = waitingRoom.recoveries();
             load.began(handsOver ? context.outbox().stopwatch() - before : 0);
         } else {
             planArrivals(due, progressed, turnEnds);
@@ -248,6 +251,8 @@ public final class PlanningTurns {
      */
     private boolean mayBeOutdated(Attempt attempt, Plan draft) {
         return draft.verdict() instanceof Verdict.Refuse refuse
+                && !(waitingRoom.recoveries() == recoveriesWhenDrafted
+                        && waitingRoom.awaitsOnlyAnEcho(attempt, refuse.rejection()))
                 && (timeouts.finalAt(attempt, refuse.rejection()) > time.now()
                         || Doubts.mayRestOnOldNews(refuse.rejection(), context.peers()));
     }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * query is only listed under each, and summed when a question comes.
  */
 final class RunningQueries {
-    /** A new leader takes up so many of its predecessors' queries at once, and as many in each sweep. No promise rests on them. */
+    /** A new leader takes up so many of its predecessors' queries at once, and a quarter as many in each sweep. No promise rests on them. */
     static final int INHERITED_AT_ONCE = 10_000;
 
     /** Many are listed together, since the lists are then in the cache. The shortest queries have ended by then. */
@@ -108,12 +108,16 @@ final class RunningQueries {
         time = context.time();
         leases = context.leases();
         inherited = new ArrayDeque<>(leases.all());
-        inheritSome(tenant -> {});
+        inherit(INHERITED_AT_ONCE, tenant -> {});
     }
 
     /** Takes up some of the queries that earlier leaders admitted, and tells their tenants. */
     void inheritSome(Consumer<String> tenants) {
-        for (int taken = 0; taken < INHERITED_AT_ONCE && !inherited.isEmpty(); taken++) {
+        inherit(INHERITED_AT_ONCE / 4, tenants);
+    }
+
+    private void inherit(int most, Consumer<String> tenants) {
+        for (int taken = 0; taken < most && !inherited.isEmpty(); taken++) {
             HeldLease lease = leases.find(inherited.remove().id());
             Run run = lease == null ? null : lease.run();
             if (lease != null && run != null) {

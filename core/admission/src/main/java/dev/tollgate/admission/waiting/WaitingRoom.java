@@ -50,6 +50,8 @@ public final class WaitingRoom {
     /** Those that are to be planned whatever is free. */
     private final RankedQueue due;
 
+    private long recoveries;
+
     public WaitingRoom(LeaderContext context, Consumer<Attempt> onTimeUp) {
         states = context.states();
         time = context.time();
@@ -119,8 +121,25 @@ public final class WaitingRoom {
         if (refusal.reason().equals(Reasons.UNREACHABLE)) {
             cutOff.add(attempt);
         }
-        spareLines.add(attempt);
-        stay(attempt, lines.join(attempt, refusal), until);
+        if (awaitsOnlyAnEcho(attempt, refusal)) {
+            // A dead site can put thousands here each second, and no offer or nap would help them.
+            lines.left(attempt);
+            stays.put(
+                    attempt,
+                    new Stay(List.of(), Timeline.Timeout.NONE, time.timeout(until, () -> onTimeUp.accept(attempt))));
+        } else {
+            spareLines.add(attempt);
+            stay(attempt, lines.join(attempt, refusal), until);
+        }
+    }
+
+    /** Whether it does not wait for room, and what refused it is still silent. Only {@link #somethingRecovered} helps it. */
+    public boolean awaitsOnlyAnEcho(Attempt attempt, Decision.Rejection refusal) {
+        return !attempt.mayWait()
+                && refusal.reason().equals(Reasons.UNREACHABLE)
+                && !refusal.blockedBy().isEmpty()
+                && refusal.blockedBy().stream()
+                        .noneMatch(blocker -> states.named(blocker.resource()).reachable());
     }
 
     /** Nobody asks for it, so it is offered nothing, and nothing is held for it. It is listed until its wait is over. */
@@ -226,7 +245,13 @@ public final class WaitingRoom {
         lines.dissolveClosed(due::add);
     }
 
+    /** How often something has. */
+    public long recoveries() {
+        return recoveries;
+    }
+
     public void somethingRecovered() {
+        recoveries++;
         cutOff.forEach(due::add);
         cutOff.clear();
     }
