@@ -14,7 +14,6 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.model.Capability;
-import dev.tollgate.model.Decision;
 import dev.tollgate.model.GroupRenewal;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,7 +43,6 @@ public final class GroupRenewals {
     private final Timeline time;
     private final CellLoans loans;
     private final LoanCover cover;
-    private final DownResources down;
     private final Suspects suspects;
 
     /** By group, the one that was renewed longest ago first. */
@@ -57,8 +55,7 @@ public final class GroupRenewals {
         this.loans = loans;
         time = context.time();
         cover = promises.cover();
-        down = promises.down();
-        suspects = new Suspects(context, loans, down);
+        suspects = new Suspects(context, loans, promises::down);
         groups.forEach(this::noteRenewed);
         loans.listen(() -> time.at(time.now(), this::wake));
     }
@@ -130,26 +127,21 @@ public final class GroupRenewals {
         noteRenewed(request.id());
         double remainingS = Math.max(0, cover.withinGraceS(renewed.remainingS()));
         List<String> notRenewed = new ArrayList<>(renewed.gone());
-        Map<String, List<String>> downs = new LinkedHashMap<>();
         Set<BorrowedLoan> awaited = new LinkedHashSet<>();
-        for (Decision.Admission member : suspects.of(request.id(), request.round(), renewed)) {
-            HeldLease lease = requireNonNull(context.leases().find(member.id()), "a member is not held");
+        Suspects.OfGroup suspected = suspects.of(request.id(), request.round(), renewed);
+        for (String id : suspected.onShortTerms()) {
+            HeldLease lease = requireNonNull(context.leases().find(id), "a member is not held");
             if (cover.safeS(lease, time.now()) < remainingS) {
-                notRenewed.add(member.id());
+                notRenewed.add(id);
                 List<BorrowedLoan> behind = mayWait ? loans.behind(lease.claims()) : List.of();
                 if (behind.stream().noneMatch(BorrowedLoan::ownerIsSilent)) {
                     awaited.addAll(behind);
                 }
-                continue;
-            }
-            List<String> resources = down.in(member.placement());
-            if (!resources.isEmpty()) {
-                downs.put(member.id(), resources);
             }
         }
         if (awaited.isEmpty()) {
             reply.accept(new Answer.GroupRenewed(
-                    new GroupRenewal(request.id(), request.round().round(), remainingS, notRenewed, downs)));
+                    new GroupRenewal(request.id(), request.round().round(), remainingS, notRenewed, suspected.down())));
         } else {
             // A new leader has no terms yet. To name all that it borrows would bring it a renewal for each.
             long since = time.stamp();

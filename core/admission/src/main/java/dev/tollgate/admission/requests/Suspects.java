@@ -10,39 +10,90 @@ import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Terms;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.GroupRound;
+import dev.tollgate.model.Placement;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /**
  * The members of each group that a round's answer may have to name: those that rest on a term which is running short, or
- * pass a site that is down. In a large estate something is always down, and a look at every member in every round would cost
+ * need a site or link that is down. In a large estate something is always down, and a look at every member in every round would cost
  * as much as there are leases. So a group is looked through only when more is wrong than before, and otherwise only what it adds.
  */
 final class Suspects {
     /** A term with this much left covers any member, with room for the holder's clock. */
     static final long LONG_ENOUGH = (GroupRound.LONGEST_LEASE_S + 1) * Timeline.SECOND;
 
+    private record Struck(Placement placement, List<String> down) {}
+
+    /** One group's suspects, by ID. */
+    final class OfGroup {
+        private final Set<String> onShortTerms = new LinkedHashSet<>();
+        private final Map<String, Struck> struck = new LinkedHashMap<>();
+        private BitSet ownersSeen = shortOwners;
+        private DownResources downSeen = down;
+
+        Set<String> onShortTerms() {
+            return onShortTerms;
+        }
+
+        /** A copy. */
+        Map<String, List<String>> down() {
+            Map<String, List<String>> byId = new LinkedHashMap<>(2 * struck.size());
+            struck.forEach((id, member) -> byId.put(id, member.down));
+            return byId;
+        }
+
+        private void remove(List<String> ids) {
+            if (!onShortTerms.isEmpty() || !struck.isEmpty()) {
+                ids.forEach(onShortTerms::remove);
+                ids.forEach(struck::remove);
+            }
+        }
+
+        private void takeUpRecoveries() {
+            if (!ownersSeen.equals(shortOwners)) {
+                ownersSeen = shortOwners;
+                onShortTerms.removeIf(id -> !restsOnAShortTerm(id));
+            }
+            if (!downSeen.equals(down)) {
+                downSeen = down;
+                struck.replaceAll((id, member) -> new Struck(member.placement, down.in(member.placement)));
+                struck.values().removeIf(member -> member.down.isEmpty());
+            }
+        }
+
+        private void consider(Decision.Admission member) {
+            if (!shortOwners.isEmpty() && restsOnAShortTerm(member.id())) {
+                onShortTerms.add(member.id());
+            }
+            List<String> needed = down.in(member.placement());
+            if (!needed.isEmpty()) {
+                struck.put(member.id(), new Struck(member.placement(), needed));
+            }
+        }
+    }
+
     private final LeaderContext context;
     private final ResourceStates states;
     private final CellLoans loans;
-    private final DownResources down;
-
-    private final Map<String, Map<String, Decision.Admission>> byGroup = new HashMap<>();
+    private final Supplier<DownResources> downNow;
+    private final Map<String, OfGroup> byGroup = new HashMap<>();
 
     // What was wrong at the last look, and whose terms each resource needed.
     private BitSet shortOwners = new BitSet();
-    private Set<String> downSites = Set.of();
+    private DownResources down = DownResources.NONE;
     private List<Object> termOwners = List.of();
 
-    Suspects(LeaderContext context, CellLoans loans, DownResources down) {
+    Suspects(LeaderContext context, CellLoans loans, Supplier<DownResources> downNow) {
         this.context = context;
         this.loans = loans;
-        this.down = down;
+        this.downNow = downNow;
         states = context.states();
     }
 
@@ -53,25 +104,19 @@ final class Suspects {
     }
 
     /** It must be given each of the group's outcomes, in order, unless it must see all members and that lists only some. */
-    Collection<Decision.Admission> of(String group, GroupRound round, Outcome.GroupRenewed renewed) {
+    OfGroup of(String group, GroupRound round, Outcome.GroupRenewed renewed) {
         review();
-        Map<String, Decision.Admission> known = byGroup.remove(group);
+        OfGroup known = byGroup.remove(group);
         if (!isAnythingWrong()) {
-            return List.of();
+            return new OfGroup();
         }
-        Map<String, Decision.Admission> byId = known == null || renewed.listsAll() ? new LinkedHashMap<>() : known;
-        if (!byId.isEmpty()) {
-            round.drop().forEach(byId::remove);
-            renewed.gone().forEach(byId::remove);
-            byId.values().removeIf(member -> !isSuspect(member));
-        }
-        for (Decision.Admission member : renewed.members()) {
-            if (isSuspect(member)) {
-                byId.put(member.id(), member);
-            }
-        }
-        byGroup.put(group, byId);
-        return byId.values();
+        OfGroup suspects = known == null || renewed.listsAll() ? new OfGroup() : known;
+        suspects.remove(round.drop());
+        suspects.remove(renewed.gone());
+        suspects.takeUpRecoveries();
+        renewed.members().forEach(suspects::consider);
+        byGroup.put(group, suspects);
+        return suspects;
     }
 
     void forget(String group) {
@@ -79,11 +124,7 @@ final class Suspects {
     }
 
     private boolean isAnythingWrong() {
-        return !shortOwners.isEmpty() || !downSites.isEmpty();
-    }
-
-    private boolean isSuspect(Decision.Admission member) {
-        return down.isSuspect(member.placement()) || (!shortOwners.isEmpty() && restsOnAShortTerm(member.id()));
+        return !shortOwners.isEmpty() || !down.isEmpty();
     }
 
     private boolean restsOnAShortTerm(String id) {
@@ -100,7 +141,7 @@ final class Suspects {
 
     private void review() {
         BitSet owners = new BitSet();
-        boolean isWorse = !downSites.containsAll(down.suspects());
+        boolean isWorse = !down.includes(downNow.get());
         for (Peer peer : context.peers().all()) {
             if (loans.from(peer.cell).termEndsAt() - context.time().now() < LONG_ENOUGH) {
                 owners.set(peer.cell);
@@ -113,7 +154,7 @@ final class Suspects {
             byGroup.clear();
         }
         shortOwners = owners;
-        downSites = down.suspects();
+        down = downNow.get();
         termOwners = needed;
     }
 }

@@ -105,7 +105,7 @@ final class GroupHolders {
                 kept.add(query.id());
             }
             ask(new Request.Submit(query, Calls.SUBMIT_TIMEOUT_MS), answer -> keepIfHeld(query.id(), answer));
-            long endsAt = scheduler.now() + dice.span(0.2, 8 * leaseS);
+            long endsAt = dice.chance(0.4) ? until : scheduler.now() + dice.span(0.2, 8 * leaseS);
             calls.plan(Math.min(endsAt, until), () -> {
                 kept.remove(query.id());
                 if (dice.chance(0.6)) {

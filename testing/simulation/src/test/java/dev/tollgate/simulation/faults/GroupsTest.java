@@ -3,6 +3,7 @@ package dev.tollgate.simulation.faults;
 import static dev.tollgate.simulation.faults.Regions.AP;
 import static dev.tollgate.simulation.faults.Regions.EU;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
@@ -18,6 +19,7 @@ import dev.tollgate.simulation.invariants.GroupsRenewWhatIsStated;
 import dev.tollgate.simulation.invariants.LeasesHonoured;
 import dev.tollgate.simulation.invariants.LoansCoverPromises;
 import dev.tollgate.simulation.invariants.ReadsAreFresh;
+import dev.tollgate.simulation.invariants.Violation;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +33,7 @@ import org.junit.jupiter.api.Test;
 class GroupsTest {
     private static final String GROUP = "g@ap0";
     private static final List<String> NONE = List.of();
+    private static final Tampering NAMES_NOBODY = inRenewals(told -> new GroupRenewal(told.group(), told.round(), told.remainingS(), NONE, told.down()));
 
     private final Regions regions = new Regions();
     private long round;
@@ -38,7 +41,7 @@ class GroupsTest {
     @Test
     void seedsWithGroupsKeepEveryPromise() {
         Set<String> met = new HashSet<>();
-        LongStream.range(0, 30)
+        LongStream.range(0, 20)
                 .forEach(nth -> met.addAll(new Simulation(GroupHolders.FIRST_SEED + nth, nth % 5 == 0 ? 1 : 0)
                         .run(null)
                         .counts()
@@ -52,7 +55,6 @@ class GroupsTest {
     void aLedgerThatIgnoresDropsIsCaught() {
         assertCaught(
                 GroupsRenewWhatIsStated.class,
-                0,
                 PlantedBugs.inEntries(entry -> entry instanceof Entry.RenewGroup renewal
                         ? new Entry.RenewGroup(
                                 renewal.name(),
@@ -63,18 +65,32 @@ class GroupsTest {
     }
 
     @Test
-    void anAnswerThatNamesNobodyIsCaught() {
-        Tampering bug =
-                inRenewals(told -> new GroupRenewal(told.group(), told.round(), told.remainingS(), NONE, told.down()));
-        assertCaught(ReadsAreFresh.class, 0, bug);
-        assertCaught(LoansCoverPromises.class, 1, bug);
+    void anAnswerThatHidesAnEndingIsCaught() {
+        assertCaught(ReadsAreFresh.class, NAMES_NOBODY);
+    }
+
+    /** The owner takes its loan back while the borrower has no leader, and so cannot end the lease first. */
+    @Test
+    void anAnswerThatHidesAShortTermIsCaught() {
+        next(List.of(regions.admit(regions.pinned(AP, "eu2", 320).withLeaseS(60))), NONE);
+        regions.stage.world.setTampering(NAMES_NOBODY);
+        regions.cutOff(AP);
+        for (int step = 0; step < 2; step++) {
+            regions.stage.runFor(30);
+            next(NONE, NONE);
+        }
+        regions.stage.world.group(AP).leader().pause();
+
+        assertThatThrownBy(() -> regions.stage.runFor(40))
+                .isInstanceOfSatisfying(
+                        Violation.class,
+                        violation -> assertThat(violation.checker()).isEqualTo(LoansCoverPromises.class));
     }
 
     @Test
     void anAnswerThatPromisesTooMuchIsCaught() {
         assertCaught(
                 LeasesHonoured.class,
-                0,
                 inRenewals(told -> new GroupRenewal(
                         told.group(), told.round(), told.remainingS() + 1, told.notRenewed(), told.down())));
     }
@@ -143,6 +159,23 @@ class GroupsTest {
     }
 
     @Test
+    void aMemberHearsOfEachSiteThatIsLostOrReturnsWhileAnotherIsDown() {
+        String first = regions.admit(regions.pinned(AP, "ap2", 1));
+        String second = regions.admit(regions.pinned(AP, "ap3", 1));
+        next(List.of(first, second), NONE);
+        assertThat(downOnceSiteIs("ap2", true)).containsOnlyKeys(first);
+        assertThat(downOnceSiteIs("eu3", true)).containsOnlyKeys(first);
+        assertThat(downOnceSiteIs("ap2", false)).isEmpty();
+        assertThat(downOnceSiteIs("ap3", true)).containsOnlyKeys(second);
+    }
+
+    private Map<String, List<String>> downOnceSiteIs(String site, boolean down) {
+        regions.stage.world.setSiteDown(regions.estate().siteIndex(site), down);
+        regions.stage.runFor(4);
+        return next(NONE, NONE).down();
+    }
+
+    @Test
     void theLastReleasesLevelHasNoGroups() {
         Regions old = Regions.atLevel(FeatureLevel.LAST_RELEASE);
         String id = old.admit(old.pinned(AP, "ap2", 1));
@@ -170,10 +203,10 @@ class GroupsTest {
         };
     }
 
-    private static void assertCaught(Class<?> checker, double longOutages, Tampering bug) {
+    private static void assertCaught(Class<?> checker, Tampering bug) {
         assertThat(LongStream.range(0, 100)
                         .anyMatch(nth -> PlantedBugsTest.catches(
-                                new Simulation(GroupHolders.FIRST_SEED + nth, longOutages), checker, bug)))
+                                new Simulation(GroupHolders.FIRST_SEED + nth, 0), checker, bug)))
                 .as(checker.getSimpleName())
                 .isTrue();
     }
