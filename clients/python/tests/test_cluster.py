@@ -9,14 +9,14 @@ import threading
 import time
 import uuid
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from typing import Any
 from urllib.request import urlopen
 
 import pytest
 from conftest import TOLLGATE, until
 
-from tollgate import Client, Conflict, NotAdmitted, Query, Refused
+from tollgate import Client, Conflict, LeaseLost, NotAdmitted, Query, Refused, _clock
 
 Nodes = list[dict[str, Any]]
 
@@ -281,3 +281,23 @@ def test_a_bad_field_about_speeds_is_refused_by_name(client: Client, field: str,
     asked: Any = {**query(), field: value}
     with pytest.raises(Refused, match=field), client.reserve(asked):
         pass
+
+
+def leases_added_to_groups(nodes: Nodes) -> float:
+    pages = (urlopen(node["url"] + "/metrics").read().decode() for node in nodes)
+    return sum(float(count) for page in pages for count in re.findall(r'group_leases_total{change="added"} (.*)', page))
+
+
+def test_a_group_renews_many_leases_and_tells_of_a_cancellation(
+    client: Client, nodes: Nodes, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # Rounds come each second, though the leases are long.
+    monkeypatch.setattr("tollgate.reservation.due_at", lambda until: _clock.now() + 1)
+    monkeypatch.setattr("tollgate._groups.due_at", lambda until: _clock.now() + 1)
+    before = leases_added_to_groups(nodes)
+    with pytest.raises(LeaseLost, match="cancelled"), ExitStack() as blocks:
+        held = [blocks.enter_context(client.reserve(query(lease_s=60))) for _ in range(10)]
+        until(lambda: leases_added_to_groups(nodes) >= before + 10)
+        client.cancel(held[0].id)
+        until(held[0].lost.is_set)
+        assert all(other.may_run for other in held[1:])

@@ -25,6 +25,12 @@ LEAST_GAP_S = 0.1
 LOG = logging.getLogger(__package__)
 
 
+def due_at(promised_until: float) -> float:
+    """Two thirds of the promise are left for retries."""
+    now = _clock.now()
+    return now + max(LEAST_GAP_S, (promised_until - now) / 3)
+
+
 class Lease(Protocol):
     """What a group needs of a reservation, which may have gone on to another ID."""
 
@@ -123,13 +129,11 @@ class _Group:
 
     def _await_round(self) -> bool:
         """False if the group is empty, and so takes no more."""
-        # Two thirds of the promise are left for retries.
-        now = _clock.now()
-        due_at = now + max(LEAST_GAP_S, (min(self._promises(), default=now) - now) / 3)
-        gathered_at = max(now + LEAST_GAP_S, self._sent_at + self._kind.key.lease_s / GATHERINGS_PER_LEASE)
+        renew_at = due_at(min(self._promises(), default=0))
+        gathered_at = max(_clock.now() + LEAST_GAP_S, self._sent_at + self._kind.key.lease_s / GATHERINGS_PER_LEASE)
         with self._kind.changed:
             while self.stated or self.joining:
-                send_at = min(due_at, gathered_at) if self.joining else due_at
+                send_at = min(renew_at, gathered_at) if self.joining else renew_at
                 if _clock.now() >= send_at:
                     return True
                 _clock.wait(self._kind.changed, send_at)

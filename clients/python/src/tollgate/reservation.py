@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 from . import _clock
 from ._calls import Grant
-from ._groups import LEAST_GAP_S, Kind
+from ._groups import Kind, due_at
 from ._holders import Held, Holders
 from ._promise import RESUMED, UNCONFIRMED, Promise, why_lost
 from ._throttle import SLACK_S, Throttle
@@ -270,8 +270,7 @@ class Reservation:
     def _renew(self) -> None:
         while True:
             with self._changed:
-                # Two thirds of the promise are left for retries.
-                self._renew_at = _clock.now() + max(LEAST_GAP_S, (self._promise.lease_until - _clock.now()) / 3)
+                self._renew_at = due_at(self._promise.lease_until)
                 while not self._over and _clock.now() < self._renew_at:
                     _clock.wait(self._changed, self._renew_at)
                 self._stay_in_a_group()

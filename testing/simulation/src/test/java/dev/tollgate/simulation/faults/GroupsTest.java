@@ -33,7 +33,8 @@ import org.junit.jupiter.api.Test;
 class GroupsTest {
     private static final String GROUP = "g@ap0";
     private static final List<String> NONE = List.of();
-    private static final Tampering NAMES_NOBODY = inRenewals(told -> new GroupRenewal(told.group(), told.round(), told.remainingS(), NONE, told.down()));
+    private static final Tampering NAMES_NOBODY =
+            inRenewals(told -> new GroupRenewal(told.group(), told.round(), told.remainingS(), NONE, told.down()));
 
     private final Regions regions = new Regions();
     private long round;
