@@ -95,6 +95,9 @@ public enum Capability {
     /** An owner names its ailing sites and links in gossip, so other leaders seldom probe what they do not use. */
     SPARSE_PROBES(FeatureLevel.FIVE),
 
+    /** A probe may be passed on from site to site, and one echo then answers for all of them. */
+    PROBE_TOURS(FeatureLevel.FIVE),
+
     /** A topology may list over 1,000 tenants. */
     MANY_TENANTS(FeatureLevel.FIVE),
 

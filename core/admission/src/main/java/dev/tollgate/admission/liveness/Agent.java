@@ -1,8 +1,12 @@
 package dev.tollgate.admission.liveness;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.model.LiveWorkers;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,8 +16,8 @@ public final class Agent {
     public interface Network {
         void sendToNode(String node, Message.Echo echo);
 
-        /** Over the direct link to that site, or not at all. */
-        void sendAcrossLink(String neighbour, Message.Crossing crossing);
+        /** A crossing, or a probe on its tour. It goes over the direct link to that site, or not at all. */
+        void sendAcrossLink(String neighbour, Message message);
     }
 
     /** The health of a site that has no workers to watch. */
@@ -35,10 +39,7 @@ public final class Agent {
 
     public void receive(Message message, long healthyMillicores, @Nullable LiveWorkers workers) {
         if (message instanceof Message.Probe probe) {
-            network.sendToNode(
-                    probe.replyTo(),
-                    new Message.Echo(
-                            probe.epoch(), probe.nonce(), site, site, healthyMillicores, clock.get(), workers));
+            answerOrPassOn(probe, new Message.Visit(site, healthyMillicores, clock.get(), workers));
             Message.Crossing crossing = new Message.Crossing(probe.replyTo(), probe.epoch(), probe.nonce(), site);
             probe.neighbours().forEach(neighbour -> network.sendAcrossLink(neighbour, crossing));
         } else if (message instanceof Message.Crossing crossing) {
@@ -47,5 +48,23 @@ public final class Agent {
                     new Message.Echo(
                             crossing.epoch(), crossing.nonce(), crossing.from(), site, healthyMillicores, clock.get()));
         }
+    }
+
+    private void answerOrPassOn(Message.Probe probe, Message.Visit here) {
+        List<Message.Stop> onward = probe.onward();
+        if (onward == null || onward.isEmpty()) {
+            network.sendToNode(
+                    probe.replyTo(),
+                    new Message.Echo(
+                            probe.epoch(), probe.nonce(), site, site, here.healthyMillicores(), here.clock(), here.workers(), probe.behind()));
+            return;
+        }
+        List<Message.Visit> behind = new ArrayList<>(requireNonNullElse(probe.behind(), List.of()));
+        behind.add(here);
+        Message.Stop next = onward.get(0);
+        network.sendAcrossLink(
+                next.site(),
+                new Message.Probe(
+                        probe.replyTo(), probe.epoch(), probe.nonce(), next.neighbours(), next.reservations(), onward.subList(1, onward.size()), behind));
     }
 }

@@ -291,8 +291,8 @@ public final class Switchboard implements Agent.Network {
     }
 
     @Override
-    public void sendAcrossLink(String neighbour, Message.Crossing crossing) {
-        tellAny(peers.agentsOverLinkTo(neighbour), agent -> requireNonNull(agent.meshOverLink()), crossing);
+    public void sendAcrossLink(String neighbour, Message message) {
+        tellAny(peers.agentsOverLinkTo(neighbour), agent -> requireNonNull(agent.meshOverLink()), message);
     }
 
     private void tellAny(List<NodeConfig.Peer> agents, Function<NodeConfig.Peer, String> address, Message message) {

@@ -209,9 +209,9 @@ public final class LeaderRounds implements Outbox, Agent.Network {
     }
 
     @Override
-    public void sendAcrossLink(String neighbour, Message.Crossing crossing) {
+    public void sendAcrossLink(String neighbour, Message message) {
         new Agent(neighbour, this, () -> new ClockReading(1, stopwatch(), System.currentTimeMillis()))
-                .receive(crossing, Agent.FULLY_HEALTHY);
+                .receive(message, Agent.FULLY_HEALTHY);
     }
 
     @Override

@@ -149,8 +149,8 @@ public final class WaitingCost implements Outbox, Agent.Network {
     }
 
     @Override
-    public void sendAcrossLink(String neighbour, Message.Crossing crossing) {
-        new Agent(neighbour, this, () -> new ClockReading(0, 0)).receive(crossing, Agent.FULLY_HEALTHY);
+    public void sendAcrossLink(String neighbour, Message message) {
+        new Agent(neighbour, this, () -> new ClockReading(0, 0)).receive(message, Agent.FULLY_HEALTHY);
     }
 
     @Override

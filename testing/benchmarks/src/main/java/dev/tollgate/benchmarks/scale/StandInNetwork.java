@@ -42,9 +42,10 @@ final class StandInNetwork {
             }
 
             @Override
-            public void sendAcrossLink(String neighbour, Message.Crossing crossing) {
+            public void sendAcrossLink(String neighbour, Message message) {
                 long sentAt = agentTime;
-                deliver(crossing, neighbour, home, sentAt);
+                cell.tally.count("crossings", 1);
+                deliver(message, neighbour, home, sentAt);
                 agentTime = sentAt;
             }
         };
@@ -61,7 +62,6 @@ final class StandInNetwork {
 
     void sendToSite(String site, Message.Probe probe) {
         deliver(probe, site, cell.index, cell.agenda.now);
-        cell.tally.count("crossings", probe.neighbours().size());
         weigh("probes out", probe);
     }
 

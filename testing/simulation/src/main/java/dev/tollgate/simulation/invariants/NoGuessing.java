@@ -27,6 +27,10 @@ public final class NoGuessing implements Invariant {
         final Map<String, Long> arrivedAt = new HashMap<>();
         final Map<Long, Long> sentAt = new HashMap<>();
         final Map<Hop, List<Proof>> proofs = new HashMap<>();
+
+        void add(Hop hop, Proof proof) {
+            proofs.computeIfAbsent(hop, first -> new ArrayList<>()).add(proof);
+        }
     }
 
     private final Scheduler scheduler;
@@ -52,9 +56,15 @@ public final class NoGuessing implements Invariant {
     public void received(LeaderProcess leader, Message message) {
         if (message instanceof Message.Echo echo && echo.epoch() == leader.epoch()) {
             Knowledge known = knowledge(leader);
-            known.proofs
-                    .computeIfAbsent(new Hop(echo.from(), echo.to()), hop -> new ArrayList<>())
-                    .add(new Proof(known.sentAt.getOrDefault(echo.nonce(), -1L), echo.healthyMillicores()));
+            long sentAt = known.sentAt.getOrDefault(echo.nonce(), -1L);
+            known.add(new Hop(echo.from(), echo.to()), new Proof(sentAt, echo.healthyMillicores()));
+            List<Message.Visit> tour = echo.behind() == null ? List.of() : echo.behind();
+            for (int stop = 0; stop < tour.size(); stop++) {
+                String site = tour.get(stop).site();
+                String next = stop + 1 < tour.size() ? tour.get(stop + 1).site() : echo.to();
+                known.add(new Hop(site, site), new Proof(sentAt, tour.get(stop).healthyMillicores()));
+                known.add(new Hop(site, next), new Proof(sentAt, 0));
+            }
         }
     }
 
