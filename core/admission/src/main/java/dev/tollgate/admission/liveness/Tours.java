@@ -67,11 +67,6 @@ final class Tours {
         for (int site = round.unvisited.nextSetBit(0); site >= 0; site = round.unvisited.nextSetBit(site)) {
             round.walkFrom(sites.apply(site));
         }
-        for (Watch watch : wanted) {
-            if (watch.wanted && !watch.isSite && round.isWorthATour(watch)) {
-                round.walkFrom(sites.apply(watch.from));
-            }
-        }
         round.tours.forEach(tour -> tour.forEach(round::addCrossings));
         return round.tours;
     }
@@ -95,16 +90,6 @@ final class Tours {
             arrivesIn += timeOver(link);
             site = sites.apply(link.to);
         }
-    }
-
-    /** A link that is left over costs one echo, and a tour a probe as well. */
-    private boolean isWorthATour(Watch link) {
-        Watch start = sites.apply(link.from);
-        if (!start.isPrompt(now)) {
-            return false;
-        }
-        long timeLeft = start.fastestEcho / 2 + slackOf(start);
-        return mayTake(link, timeLeft) && leadsOn(link, timeLeft - timeOver(link));
     }
 
     private long slackOf(Watch watch) {

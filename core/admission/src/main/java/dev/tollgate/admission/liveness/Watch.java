@@ -55,13 +55,14 @@ final class Watch {
         unansweredSince = Math.min(unansweredSince, now);
     }
 
-    /** Whether the echo of that probe tells how far away it is. */
+    /** Whether only a queue can have delayed the echo of that probe. */
     boolean wasSentStraight(long nonce) {
         return nonce <= straightNonce;
     }
 
     void proven(long nonce, long now) {
         provenNonce = nonce;
+        fastestEcho = Math.min(fastestEcho, now - nonce);
         silentSince = nonce >= straightNonce ? Timeline.NEVER : now;
         unansweredSince = nonce == sentNonce ? Timeline.NEVER : now;
     }
