@@ -92,7 +92,7 @@ final class Inheritance {
             countedIn = ledger;
             ownUse = byMove(Handover::ownUse);
             ownReserved = byMove(Handover::ownReserved);
-            signedOver = Handover.signedOverFrom(ledger);
+            signedOver = ownUse.length == 0 ? List.of() : Handover.signedOverFrom(ledger);
         }
         return new Message.Status(
                 ledger.progress().lineage(),

@@ -33,6 +33,9 @@ public final class BorrowedLoan extends Loan {
     /** The need that is told may be too low by this part of what is free, and by no more than half a float. */
     private static final int BAND_PARTS = 200;
 
+    /** A float runs low at this part of its allowance. */
+    private static final int LOW_PARTS = 4;
+
     private final LoanTerm term;
     private final DeadBand needs;
     private final Runnable onCoverChange;
@@ -111,6 +114,7 @@ public final class BorrowedLoan extends Loan {
 
     @Override
     void recount(ResourceState resource) {
+        resource.endQuiet();
         Message.Offer offer = offerFor(resource);
         resource.setStranded(
                 offer == null || offer.stranded() == null ? 0 : offer.stranded()[resource.line],
@@ -212,14 +216,11 @@ public final class BorrowedLoan extends Loan {
     }
 
     private static boolean runsLow(ResourceState resource, long allowance) {
-        return allowance > 0 && resource.onLoan() - resource.need() < allowance / 4;
+        return allowance > 0 && resource.onLoan() - resource.need() < allowance / LOW_PARTS;
     }
 
     Message.Demand demand(Receipts.Span span) {
-        Message.Demand demand = demand(told, span, term.request(this::needsTerm, this::standingPins), resource -> {
-            needs.follow(resource.line, resource.need(), bandOf(resource));
-            return needs.told(resource.line);
-        });
+        Message.Demand demand = demand(told, span, term.request(this::needsTerm, this::standingPins), this::needToTell);
         int[] lines = demand.lines();
         for (int place = 0; place < demand.warm().length; place++) {
             toldWarm.set(lines == null ? place : lines[place], demand.warm()[place]);
@@ -240,20 +241,32 @@ public final class BorrowedLoan extends Loan {
         needs.narrow(resource.line);
     }
 
-    /** There is none while the owner has anything to decide by the figure: a loan, a recall or a top-up. */
-    private long bandOf(ResourceState resource) {
+    /** There is no band while the owner has anything to decide by the figure: a loan, a recall or a top-up. */
+    private long needToTell(ResourceState resource) {
         Message.Offer offer = offerFor(resource);
         long allowance = offer == null ? 0 : offer.allowance()[resource.line];
-        return resource.lacking() > 0 || runsLow(resource, allowance) || !DeadBand.suits(resource, states)
-                ? 0
-                : Math.min(allowance / 2, resource.free() / BAND_PARTS);
+        boolean isExact = resource.lacking() > 0 || runsLow(resource, allowance) || !DeadBand.suits(resource, states);
+        long band = isExact ? 0 : Math.min(allowance / 2, resource.free() / BAND_PARTS);
+        needs.follow(resource.line, resource.need(), band);
+        long told = needs.told(resource.line);
+        resource.endQuiet();
+        if (offer != null && needs.isLoose(resource.line) && isWarm(resource)) {
+            boolean mayReturn = resource.onLoan() > standing(resource, offer);
+            resource.keepQuietBetween(
+                    Math.max(told, mayReturn ? resource.onLoan() - mostIdle(allowance) : 0),
+                    Math.min(told + band, resource.onLoan() - allowance / LOW_PARTS));
+        }
+        return told;
     }
 
     private Message.Demand demand(
             ToldLines table, Receipts.Span span, @Nullable TermRequest request, ToLongFunction<ResourceState> need) {
         ToldLines.Selection changed = table.select(span, line -> {
             ResourceState resource = resources()[line];
-            table.set(line, RETURNED, states.ledger().loans().returned(resource.index, states.cell()));
+            // What is committed lies between what was told and what is proposed.
+            if (table.get(line, RETURNED) != returned(resource)) {
+                table.set(line, RETURNED, states.ledger().loans().returned(resource.index, states.cell()));
+            }
             table.set(line, NEED, need.applyAsLong(resource));
             table.set(line, LACKING, resource.lacking());
             table.set(line, WARM, isWarm(resource) ? 1 : 0);
@@ -338,8 +351,16 @@ public final class BorrowedLoan extends Loan {
             return Math.max(0, Math.min(idle - idleInPools, resource.spare()));
         }
         long keep = isWarm(resource) ? offer.allowance()[resource.line] : 0;
-        long aboveStanding = resource.onLoan() - (offer.standing() == null ? 0 : offer.standing()[resource.line]);
-        return idle > keep + keep / 2 ? Math.max(0, Math.min(idle - keep, aboveStanding)) : 0;
+        long aboveStanding = resource.onLoan() - standing(resource, offer);
+        return idle > mostIdle(keep) ? Math.max(0, Math.min(idle - keep, aboveStanding)) : 0;
+    }
+
+    private static long mostIdle(long allowance) {
+        return allowance + allowance / 2;
+    }
+
+    private static long standing(ResourceState resource, Message.Offer offer) {
+        return offer.standing() == null ? 0 : offer.standing()[resource.line];
     }
 
     /** Whether the owner has said, since the capacity was last lowered, that its loans and reservations fit. */

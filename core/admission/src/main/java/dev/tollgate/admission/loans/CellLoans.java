@@ -166,6 +166,9 @@ public final class CellLoans {
 
     /** Brings a changed resource's figures up to date, before anything is planned on them. */
     public void recount(ResourceState resource) {
+        if (resource.isQuiet()) {
+            return;
+        }
         if (resource.owned) {
             lender.recount(resource);
             lender.withholdOverdraft(resource);

@@ -12,7 +12,7 @@ import java.util.function.IntConsumer;
  * The figures that are told of amounts which change with every query, by line. A figure may be too low by up to a band, and
  * is never too high. So no release is ever hidden, and a refusal that rests on such figures would stand on exact ones too.
  *
- * <p>A figure is exact unless its amount keeps changing, and becomes so again within two {@link #PERIOD}s of the last change.
+ * <p>A figure is exact unless its amount keeps changing, and becomes so again within three {@link #PERIOD}s of the last change.
  */
 final class DeadBand {
     static final long PERIOD = Timeline.SECOND;
@@ -66,8 +66,10 @@ final class DeadBand {
     boolean follow(int line, long amount, long band) {
         int row = line * COLUMNS;
         long now = time.now();
-        boolean isBusy = now - rows[row + MOVED_AT] < PERIOD;
-        if (amount != rows[row + AMOUNT]) {
+        boolean hasMoved = amount != rows[row + AMOUNT];
+        // An amount that stays within its band may be followed only once a period, by the sweep.
+        boolean isBusy = now - rows[row + MOVED_AT] < (hasMoved ? 2 * PERIOD : PERIOD);
+        if (hasMoved) {
             rows[row + AMOUNT] = amount;
             rows[row + MOVED_AT] = now;
         }

@@ -48,7 +48,7 @@ final class Offers {
     private final BitSet forAll = new BitSet();
     private final BitSet forConcerned = new BitSet();
 
-    /** Holds every line that is over its capacity. */
+    /** Holds every line that is over its capacity. The log lets none get there but by a new topology or what is withheld. */
     private final BitSet mayBeDraining = new BitSet();
 
     Offers(LeaderContext context, List<LentLoan> loans, List<Lending> lendings) {
@@ -65,6 +65,7 @@ final class Offers {
         spare.resize(lendings.size());
         stranded = Arrays.copyOf(stranded, lendings.size());
         unweighed.set(0, lendings.size());
+        mayBeDraining.set(0, lendings.size());
     }
 
     void sweep() {
@@ -74,7 +75,9 @@ final class Offers {
 
     void mayHaveChanged(ResourceState resource) {
         unweighed.set(resource.line);
-        mayBeDraining.set(resource.line);
+        if (resource.withheld() > 0) {
+            mayBeDraining.set(resource.line);
+        }
         if (resource.rule.isPool()) {
             changedForAll(resource);
         }

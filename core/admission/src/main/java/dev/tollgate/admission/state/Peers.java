@@ -84,10 +84,10 @@ public final class Peers {
 
     /** By cell, the latest gossip that is known to have been sent by now. */
     public List<Message.Sent> known() {
-        return IntStream.rangeClosed(0, peers.size())
-                .mapToObj(cell ->
-                        cell == states.cell() ? Message.Sent.NOTHING : get(cell).known())
-                .toList();
+        List<Message.Sent> known = new ArrayList<>(peers.size() + 1);
+        peers.forEach(peer -> known.add(peer.known()));
+        known.add(states.cell(), Message.Sent.NOTHING);
+        return known;
     }
 
     /** Gossip of that cell's which came before every figure that this one has of the others' use of its resources. */
@@ -114,10 +114,13 @@ public final class Peers {
 
     /** The cells that this leader hears. */
     public List<Integer> heard() {
-        return peers.stream()
-                .filter(peer -> peer.current() != null)
-                .map(peer -> peer.cell)
-                .toList();
+        List<Integer> heard = new ArrayList<>(peers.size());
+        for (Peer peer : peers) {
+            if (peer.current() != null) {
+                heard.add(peer.cell);
+            }
+        }
+        return heard;
     }
 
     /** Whether this leader hears the cell, or hears another that does. */

@@ -53,6 +53,10 @@ public final class ResourceState implements Cloneable {
     private long tentative;
     private long overdraft;
 
+    // While the need stays in this range and nothing else changes, the loans have nothing to do about it.
+    private long quietFrom = Long.MAX_VALUE;
+    private long quietTo;
+
     // Only in an overlay's copy: what counts as free whatever else holds, and whether there is nothing else.
     private long ownRoom;
     private boolean nothingElse;
@@ -225,6 +229,26 @@ public final class ResourceState implements Cloneable {
 
     /** Has it reviewed, since something that bears on it has changed. */
     public void touch() {
+        endQuiet();
+        touchForUse();
+    }
+
+    /** Whether only this cell's own use has changed since {@link #keepQuietBetween}, and is in that range. */
+    public boolean isQuiet() {
+        return lacking == 0 && need() >= quietFrom && need() <= quietTo;
+    }
+
+    /** It has no effect on a resource that is up for review. */
+    public void keepQuietBetween(long leastNeed, long mostNeed) {
+        quietFrom = changed ? Long.MAX_VALUE : leastNeed;
+        quietTo = mostNeed;
+    }
+
+    public void endQuiet() {
+        quietFrom = Long.MAX_VALUE;
+    }
+
+    private void touchForUse() {
         if (!changed) {
             changed = true;
             onChange.accept(this);
@@ -240,7 +264,7 @@ public final class ResourceState implements Cloneable {
     public void addBooked(long moreEarmarked, long moreLacking) {
         earmarked += moreEarmarked;
         lacking += moreLacking;
-        touch();
+        touchForUse();
     }
 
     public void setHeld(long amount) {
@@ -313,10 +337,13 @@ public final class ResourceState implements Cloneable {
     }
 
     void takeUp(long reservedNow, long withheldNow) {
-        if (reserved != reservedNow || withheld != withheldNow) {
-            reserved = reservedNow;
+        if (withheld != withheldNow) {
             withheld = withheldNow;
             touch();
+        }
+        if (reserved != reservedNow) {
+            reserved = reservedNow;
+            touchForUse();
         }
     }
 
