@@ -26,7 +26,11 @@ final class Pressure {
     }
 
     double rate(int resource, Signal signal) {
-        return rates[resource * SIGNALS + signal.place];
+        return rate(resource, signal.place);
+    }
+
+    double rate(int resource, int place) {
+        return rates[resource * SIGNALS + place];
     }
 
     void add(int resource, Signal signal, double value) {
