@@ -69,7 +69,12 @@ final class PressureChanges {
             boolean inBefore = one < before.length && (other == now.length || before[one] <= now[other]);
             boolean inNow = other < now.length && (one == before.length || now[other] <= before[one]);
             int resource = inBefore ? before[one] : now[other];
-            pair.accept(resource, earlier.rates(), inBefore ? SIGNALS * one++ : -1, later.rates(), inNow ? SIGNALS * other++ : -1);
+            pair.accept(
+                    resource,
+                    earlier.rates(),
+                    inBefore ? SIGNALS * one++ : -1,
+                    later.rates(),
+                    inNow ? SIGNALS * other++ : -1);
         }
     }
 

@@ -56,7 +56,14 @@ public final class Agent {
             network.sendToNode(
                     probe.replyTo(),
                     new Message.Echo(
-                            probe.epoch(), probe.nonce(), site, site, here.healthyMillicores(), here.clock(), here.workers(), probe.behind()));
+                            probe.epoch(),
+                            probe.nonce(),
+                            site,
+                            site,
+                            here.healthyMillicores(),
+                            here.clock(),
+                            here.workers(),
+                            probe.behind()));
             return;
         }
         List<Message.Visit> behind = new ArrayList<>(requireNonNullElse(probe.behind(), List.of()));
@@ -65,6 +72,12 @@ public final class Agent {
         network.sendAcrossLink(
                 next.site(),
                 new Message.Probe(
-                        probe.replyTo(), probe.epoch(), probe.nonce(), next.neighbours(), next.reservations(), onward.subList(1, onward.size()), behind));
+                        probe.replyTo(),
+                        probe.epoch(),
+                        probe.nonce(),
+                        next.neighbours(),
+                        next.reservations(),
+                        onward.subList(1, onward.size()),
+                        behind));
     }
 }

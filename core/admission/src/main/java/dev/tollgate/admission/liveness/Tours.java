@@ -60,7 +60,10 @@ final class Tours {
         }
         // A link that can bear no delay must be crossed from a first stop.
         for (Watch watch : wanted) {
-            if (round.unvisited.get(watch.from) && !watch.isSite && watch.isPrompt(now) && round.slackOf(watch) < slack / 2) {
+            if (round.unvisited.get(watch.from)
+                    && !watch.isSite
+                    && watch.isPrompt(now)
+                    && round.slackOf(watch) < slack / 2) {
                 round.walkFrom(sites.apply(watch.from));
             }
         }

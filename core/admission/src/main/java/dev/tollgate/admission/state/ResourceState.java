@@ -229,7 +229,7 @@ public final class ResourceState implements Cloneable {
 
     /** Has it reviewed, since something that bears on it has changed. */
     public void touch() {
-        endQuiet();
+        quietFrom = Long.MAX_VALUE;
         touchForUse();
     }
 
@@ -242,10 +242,12 @@ public final class ResourceState implements Cloneable {
     public void keepQuietBetween(long leastNeed, long mostNeed) {
         quietFrom = changed ? Long.MAX_VALUE : leastNeed;
         quietTo = mostNeed;
+        unfrozen.set(index);
     }
 
     public void endQuiet() {
         quietFrom = Long.MAX_VALUE;
+        unfrozen.set(index);
     }
 
     private void touchForUse() {

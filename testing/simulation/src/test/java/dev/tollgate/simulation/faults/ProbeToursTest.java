@@ -116,7 +116,8 @@ class ProbeToursTest {
         stage.world.setTampering(PlantedBugs.inEchoes(echo -> {
             List<Message.Visit> behind = List.of(new Message.Visit("s14", Long.MAX_VALUE, null, null));
             return List.of(
-                    echo, new Message.Echo(echo.epoch(), echo.nonce(), "s15", "s15", Long.MAX_VALUE, null, null, behind));
+                    echo,
+                    new Message.Echo(echo.epoch(), echo.nonce(), "s15", "s15", Long.MAX_VALUE, null, null, behind));
         }));
         assertThatThrownBy(() -> burst(1))
                 .isInstanceOf(Violation.class)
