@@ -33,6 +33,9 @@ final class IdIndex implements Closeable {
     /** So that small merges go on beside one that takes minutes. */
     private static final int MERGES_AT_ONCE = 2;
 
+    /** So that look-ups stay quick at a replica that takes long to match its leader. */
+    private static final int MOST_RUNS_HELD = 100;
+
     private final Path folder;
     private final HistoryOwner owner;
     private final Consumer<Throwable> onFault;
@@ -47,6 +50,8 @@ final class IdIndex implements Closeable {
 
     private long recentFirstSeq;
     private long sealedSeq;
+    private long archivedSeq;
+    private boolean awaitsArchivedSeq;
     private volatile boolean closed;
 
     /** {@code lastSeq} is the last event that its first runs will cover. New runs are written in {@code folder}. */
@@ -135,6 +140,20 @@ final class IdIndex implements Closeable {
         sealedSeq = lastSeq;
     }
 
+    /** Merges nothing until {@link #archivedUpTo}. A run that crosses the archive's end keeps its IDs until the archive grows. */
+    synchronized void awaitArchivedSeq() {
+        awaitsArchivedSeq = true;
+    }
+
+    /** No merge crosses that event either. */
+    synchronized void archivedUpTo(long lastSeq) {
+        if (lastSeq > 0 && !closed) {
+            archivedSeq = lastSeq;
+            awaitsArchivedSeq = false;
+            mergers.execute(this::mergeWhatIsDue);
+        }
+    }
+
     synchronized void replace(List<IdRun> parts, IdRun whole) {
         List<IdRun> next = Stream.concat(runs.stream().filter(run -> !parts.contains(run)), Stream.of(whole))
                 .sorted(Comparator.comparingLong(run -> run.listed().firstSeq()))
@@ -148,6 +167,9 @@ final class IdIndex implements Closeable {
 
     /** The newest stretch of neighbours that is worth merging, or none. */
     private synchronized List<IdRun> takeDue() {
+        if (awaitsArchivedSeq && runs.size() < MOST_RUNS_HELD) {
+            return List.of();
+        }
         for (int end = runs.size(); end > 0 && !closed; end--) {
             long keys = 0;
             long largest = 0;
@@ -155,6 +177,7 @@ final class IdIndex implements Closeable {
                 IdRun run = runs.get(start);
                 if (start < end - 1
                         && (run.listed().lastSeq() == sealedSeq
+                                || run.listed().lastSeq() == archivedSeq
                                 || run.listed().lastSeq() + 1
                                         != runs.get(start + 1).listed().firstSeq())) {
                     break;

@@ -85,6 +85,9 @@ final class SegmentStore implements Closeable {
         HistoryFile tail = list.open();
         SegmentStore store =
                 new SegmentStore(folder, list.owner(), tail.firstSeq(), tail.lastSeq(), segmentBytes, onFault);
+        if (!list.hashRuns().isEmpty()) {
+            store.index.awaitArchivedSeq();
+        }
         Set<HistoryFile> shared = new HashSet<>();
         try {
             store.open.copy(from.path(SegmentList.OPEN_SEGMENT), tail);
@@ -273,6 +276,7 @@ final class SegmentStore implements Closeable {
     }
 
     void leaveToArchive(long lastSeq) {
+        index.archivedUpTo(lastSeq);
         trimmer.allowUpTo(lastSeq);
     }
 

@@ -43,6 +43,23 @@ class IdIndexTest {
     }
 
     @Test
+    void afterARestartNoMergeCrossesTheEndOfTheArchive() throws Exception {
+        try (IdIndex index = new IdIndex(folder, Histories.OWNER, 0, fault -> {})) {
+            index.awaitArchivedSeq();
+            for (int seq = 1; seq <= 30; seq++) {
+                index.add(List.of(Histories.admit(seq)));
+                index.flush(seq);
+            }
+            assertThat(index.listed()).hasSize(30);
+
+            index.archivedUpTo(27);
+
+            TestCell.awaitTrue(() -> index.listed().size() < 12);
+            assertThat(index.listed()).extracting(HistoryFile::lastSeq).contains(27L);
+        }
+    }
+
+    @Test
     void readersMissNoIdOrEndingWhileRunsAreWrittenAndMerged() throws Exception {
         int lag = 700;
         AtomicInteger added = new AtomicInteger();
