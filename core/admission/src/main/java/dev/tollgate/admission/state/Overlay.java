@@ -10,15 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A room in which altered copies stand in for some resources. It serves one plan, since the copies follow no change. */
 final class Overlay implements Room {
+    private static final int PAGE = 128;
+
     private final Room base;
-    private final @Nullable ResourceState[] copies;
+    /** In pages that are made when first written, since a plan reads a few dozen resources of tens of thousands. */
+    private final @Nullable ResourceState[][] copies;
+
     private final boolean drainsAreOver;
     private @Nullable UnaryOperator<ResourceState> onFirstRead;
 
     private Overlay(Room base, boolean drainsAreOver) {
         this.base = base;
         this.drainsAreOver = drainsAreOver;
-        copies = new ResourceState[base.count()];
+        copies = new ResourceState[base.count() / PAGE + 1][];
     }
 
     static Room of(Room base, Claims claims, BiFunction<ResourceState, Long, ResourceState> alter) {
@@ -28,7 +32,7 @@ final class Overlay implements Room {
         Overlay overlay = new Overlay(base, base.drainsAreOver());
         for (int claim = 0; claim < claims.size(); claim++) {
             int resource = claims.resources()[claim];
-            overlay.copies[resource] = alter.apply(overlay.get(resource), claims.amounts()[claim]);
+            overlay.put(resource, alter.apply(overlay.get(resource), claims.amounts()[claim]));
         }
         return overlay;
     }
@@ -42,9 +46,7 @@ final class Overlay implements Room {
     /** It is for a query that shrinks, which may stay at a draining site. */
     static Room only(Room base, Claims claims) {
         Overlay overlay = new Overlay(base, true);
-        for (int resource = 0; resource < base.count(); resource++) {
-            overlay.copies[resource] = base.get(resource).copyWithRoom(claims.amountOf(resource), true);
-        }
+        overlay.onFirstRead = state -> state.copyWithRoom(claims.amountOf(state.index), true);
         return overlay;
     }
 
@@ -62,15 +64,17 @@ final class Overlay implements Room {
 
     @Override
     public int count() {
-        return copies.length;
+        return base.count();
     }
 
     @Override
     public ResourceState get(int resource) {
-        if (onFirstRead != null && copies[resource] == null) {
-            copies[resource] = onFirstRead.apply(base.get(resource));
+        @Nullable ResourceState[] page = copies[resource / PAGE];
+        ResourceState copy = page == null ? null : page[resource % PAGE];
+        if (copy == null && onFirstRead != null) {
+            copy = onFirstRead.apply(base.get(resource));
+            put(resource, copy);
         }
-        ResourceState copy = copies[resource];
         return copy == null ? base.get(resource) : copy;
     }
 
@@ -90,5 +94,12 @@ final class Overlay implements Room {
     @Override
     public boolean drainsAreOver() {
         return drainsAreOver;
+    }
+
+    private void put(int resource, ResourceState copy) {
+        if (copies[resource / PAGE] == null) {
+            copies[resource / PAGE] = new ResourceState[Math.min(PAGE, base.count())];
+        }
+        copies[resource / PAGE][resource % PAGE] = copy;
     }
 }

@@ -77,6 +77,11 @@ public final class FreeCapacities {
         }
 
         @Override
+        public boolean isEmpty() {
+            return true;
+        }
+
+        @Override
         public long free(int resource) {
             return capacity(resource);
         }

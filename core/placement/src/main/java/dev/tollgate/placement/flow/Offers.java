@@ -55,32 +55,46 @@ final class Offers {
         if (near.isWhole() || (offer != null && offer.withinLimits && offer.excess <= value)) {
             return new Found(offer, nearby);
         }
-        if (offer != null && !offer.withinLimits) {
-            return new Found(offer(demand, nearby, near, whole), nearby);
-        }
-        Flow known = nearby.nearest();
-        double ceiling = offer == null ? Ceiling.NONE : offer.flow.cost() - (offer.excess - value);
-        SolverOutcome wider = solver.widen(known, ceiling, demand, room, present);
-        Flow better = wider.fitting();
         if (offer == null) {
-            return new Found(offer(demand, wider, near, whole), wider);
+            return elsewhere(demand, nearby.nearest(), near, whole);
         }
+        return new Found(offer.withinLimits ? cheaperThan(offer, demand, nearby, near, whole) : offer(demand, nearby, near, whole), nearby);
+    }
+
+    /** Nothing fits in the subgraph. */
+    private Found elsewhere(FlowDemand demand, @Nullable Flow miss, Scope near, Scope whole) {
+        if (solver.cutRulesOut(miss, demand, room)) {
+            return new Found(null, new SolverOutcome(miss, true));
+        }
+        Flow ideal = idle.equals(present) || miss == null
+                ? null
+                : solver.solveWithin(near, demand, FreeCapacities.idle(room), idle).fitting();
+        double ceiling = ideal == null ? Ceiling.NONE : value + tally.of(ideal.parts()).cost(idle);
+        SolverOutcome wider = solver.widen(null, ceiling, demand, room, present);
+        Offer offer = offer(demand, wider, near, whole);
+        return new Found(offer == null || ideal == null ? offer : withMargin(offer), wider);
+    }
+
+    /** The subgraph's offer costs more than the query's value. It stands if the whole graph has no better. */
+    private Offer cheaperThan(Offer offer, FlowDemand demand, SolverOutcome nearby, Scope near, Scope whole) {
+        Flow known = nearby.nearest();
+        SolverOutcome wider = solver.widen(known, offer.flow.cost() - (offer.excess - value), demand, room, present);
+        Flow better = wider.fitting();
         if (offer.flow.equals(known) && (better == null || better.cost() > (1 - SAME_COST) * offer.flow.cost())) {
-            return new Found(offer, nearby);
+            return offer;
         }
-        return new Found(cheaper(offer, offer(demand, better == null ? nearby : wider, near, whole)), nearby);
+        Offer other = offer(demand, better == null ? nearby : wider, near, whole);
+        return other != null && other.withinLimits && withMargin(other).excess < offer.excess ? withMargin(other) : offer;
     }
 
     /**
-     * A refusal names a value that would do. With that value the wider search has another ceiling, and may end at another
-     * flow, so its figure is raised by the gap at which searches stop.
+     * A refusal names a value that would do. With that value a search of the whole graph has another ceiling, and may end at
+     * another flow, so the figure allows for the gaps at which searches stop.
      */
-    private Offer cheaper(Offer nearby, @Nullable Offer wider) {
-        if (wider == null || !wider.withinLimits) {
-            return nearby;
-        }
-        double excess = wider.excess <= value ? wider.excess : wider.excess + GAP * wider.flow.cost();
-        return excess < nearby.excess ? new Offer(wider.demand, wider.flow, wider.ideal, excess, true) : nearby;
+    private Offer withMargin(Offer offer) {
+        return offer.excess <= value
+                ? offer
+                : new Offer(offer.demand, offer.flow, offer.ideal, offer.excess + GAP * offer.flow.cost(), true);
     }
 
     /** @param forLimits where to look for a flow that keeps to the tenant's limits, if this one does not */

@@ -26,6 +26,7 @@ public final class SharedRoutes {
 
     final FlowNetwork network;
     final RouteTrees byBill;
+    final LeastTransfers leastTransfers;
 
     private volatile @Nullable PricedRoutes priced;
     private double pricedAtS = Double.NEGATIVE_INFINITY;
@@ -37,6 +38,7 @@ public final class SharedRoutes {
         double[] bills = new double[network.budget];
         Arrays.setAll(bills, link -> network.usdPerGb[link] + 1e-12);
         byBill = RouteTrees.towardSites(network, bills);
+        leastTransfers = new LeastTransfers(network);
     }
 
     public void countPlan() {

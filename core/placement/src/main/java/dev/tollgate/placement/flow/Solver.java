@@ -37,9 +37,12 @@ final class Solver {
     /** The cheapest flow among the near sites, or if none fits there, among all. */
     SolverOutcome solve(Scope near, FlowDemand demand, AvailableCapacity room, Costs costs) {
         SolverOutcome outcome = solveWithin(near, demand, room, costs);
-        return outcome.fitting() != null || near.isWhole()
-                ? outcome
-                : widen(outcome.nearest(), Ceiling.NONE, demand, room, costs);
+        if (outcome.fitting() != null || near.isWhole()) {
+            return outcome;
+        }
+        return cutRulesOut(outcome.nearest(), demand, room)
+                ? new SolverOutcome(outcome.nearest(), true)
+                : widen(null, Ceiling.NONE, demand, room, costs);
     }
 
     /** Its proofs hold only for the scope. */
@@ -49,22 +52,24 @@ final class Solver {
     }
 
     /**
-     * Searches the whole graph, unless a cut proves that nothing fits. If every flow is above the ceiling, it returns one of
-     * them, which need not be the cheapest.
+     * Whether a cut proves that nothing fits in the whole graph.
      *
-     * @param known the nearest flow among fewer sites, if there was a route
+     * @param miss the nearest flow among fewer sites, if there was a route
+     */
+    boolean cutRulesOut(@Nullable Flow miss, FlowDemand demand, AvailableCapacity room) {
+        open(demand, room, Bill.UNWEIGHTED, 1);
+        return miss == null ? router.isCutOff(demand) : bottlenecks.proveTooTight(demand, room, miss);
+    }
+
+    /**
+     * Searches the whole graph. If every flow is above the ceiling, it returns one of them, which need not be the cheapest.
+     *
+     * @param known one that fits, to go on from
      */
     SolverOutcome widen(@Nullable Flow known, double ceiling, FlowDemand demand, AvailableCapacity room, Costs costs) {
         market.keepWithin(network.whole);
-        if (known == null || !known.fits()) {
-            open(demand, room, costs, 1);
-            if (known == null ? router.isCutOff(demand) : bottlenecks.proveTooTight(demand, room, known)) {
-                return new SolverOutcome(known, true);
-            }
-        }
-        // A flow that was rounded to whole units may be one of another demand.
-        boolean goesOn = known != null && known.fits() && !demand.hasSteps;
-        return inWholeUnits(goesOn ? new Start(known, ceiling) : Start.AFRESH, demand, room, costs);
+        // Rounding to whole units starts from the cheapest flow, and may end with one of another demand.
+        return inWholeUnits(demand.hasSteps ? Start.AFRESH : new Start(known, ceiling), demand, room, costs);
     }
 
     /** A count that grows whenever a search or a proof comes to something unreachable. */

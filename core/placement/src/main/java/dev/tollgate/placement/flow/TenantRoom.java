@@ -16,11 +16,13 @@ final class TenantRoom {
     record Kept(FlowDemand demand, Flow flow) {}
 
     private final FlowNetwork network;
+    private final LeastTransfers least;
     private final Solver solver;
     private final FlowTotals tally;
 
-    TenantRoom(FlowNetwork network, Solver solver, FlowTotals tally) {
-        this.network = network;
+    TenantRoom(SharedRoutes routes, Solver solver, FlowTotals tally) {
+        network = routes.network;
+        least = routes.leastTransfers;
         this.solver = solver;
         this.tally = tally;
     }
@@ -30,6 +32,11 @@ final class TenantRoom {
         return tally.microUsd() <= room.microUsdLeft() && tally.kbps() <= kbpsLeft(demand, room);
     }
 
+    private boolean cannotHold(FlowDemand demand, AvailableCapacity room) {
+        return (room.kbpsLeft() < Long.MAX_VALUE && least.kbps(demand) > kbpsLeft(demand, room))
+                || (room.microUsdLeft() < Long.MAX_VALUE && 1e6 * least.usd(demand) > (double) room.microUsdLeft());
+    }
+
     /** A quota counts the query at full speed, and the flow is at its floor. */
     private static double kbpsLeft(FlowDemand demand, AvailableCapacity room) {
         return demand.speed * room.kbpsLeft();
@@ -37,7 +44,7 @@ final class TenantRoom {
 
     /** The flow stays as it is if no other keeps to the limits, so that the caller sees which one it exceeds. */
     Kept keep(FlowDemand demand, Flow cheapest, Scope scope, AvailableCapacity room, Costs costs) {
-        if (holds(demand, cheapest.parts(), room)) {
+        if (holds(demand, cheapest.parts(), room) || cannotHold(demand, room)) {
             return new Kept(demand, cheapest);
         }
         FlowDemand capped = room.microUsdLeft() == Long.MAX_VALUE ? demand : demand.cappedAt(room.microUsdLeft() / 1e6);
