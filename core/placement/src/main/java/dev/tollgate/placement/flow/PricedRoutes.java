@@ -13,9 +13,6 @@ final class PricedRoutes {
     private static final double BLOCKED = 1e3;
     /** Makes the shorter of two free routes win. */
     private static final double HOP = 1e-18;
-    private static final double BIAS = 1;
-    private static final double SMOOTH = 0;
-    private static final double RENT_BIAS = 0;
 
     // Work is classed by its millicores for each kbit/s, in powers of two.
     private static final int LOWEST_EXPONENT = -20;
@@ -34,21 +31,20 @@ final class PricedRoutes {
             AvailableCapacity room,
             Costs costs,
             double durationS,
-            @Nullable PricedRoutes earlier, boolean keep) {
+            @Nullable PricedRoutes earlier) {
         double[] lengths = new double[network.budget];
         double[] sitePrices = new double[network.sites];
-        double billPerKbps = BIAS * costs.usdWeight() * durationS / FlowDemand.KBIT_PER_GB;
+        double billPerKbps = costs.usdWeight() * durationS / FlowDemand.KBIT_PER_GB;
         for (int site = 0; site < network.sites; site++) {
             int compute = network.compute[site];
             sitePrices[site] = network.takesWork(site, room) ? price(compute, room, costs) : BLOCKED;
             for (int link : network.linksInto[site]) {
                 double rent = room.reachable(compute) ? price(link, room, costs) : BLOCKED;
                 lengths[link] = HOP + billPerKbps * network.usdPerGb[link] + rent;
-                if (earlier != null && rent < BLOCKED && earlier.lengths[link] < BLOCKED) lengths[link] += SMOOTH * (earlier.lengths[link] - lengths[link]);
             }
         }
         this.lengths = lengths;
-        towardSites = earlier == null || !keep ? RouteTrees.towardSites(network, lengths) : earlier.towardSites;
+        towardSites = earlier == null ? RouteTrees.towardSites(network, lengths) : earlier.towardSites;
         towardCores = towardCheapest(sitePrices, network, lengths);
         towardCoresAndResources = network.sitesWith.length == 0
                 ? towardCores

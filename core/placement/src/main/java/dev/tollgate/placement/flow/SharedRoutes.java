@@ -49,8 +49,8 @@ public final class SharedRoutes {
     public void advance(AvailableCapacity room, Supplier<Costs> costs, double durationS, double nowS) {
         if (network.sites >= FEWEST_SITES
                 && (plans >= (long) PLANS_A_SITE * network.sites || nowS - pricedAtS >= OLDEST_S)) {
-            boolean keep = pricings++ % SITE_TREES_LAST != 0;
-            priced = new PricedRoutes(network, room, costs.get(), durationS, priced, keep);
+            PricedRoutes earlier = pricings++ % SITE_TREES_LAST == 0 ? null : priced;
+            priced = new PricedRoutes(network, room, costs.get(), durationS, earlier);
             pricedAtS = nowS;
             plans = 0;
         }

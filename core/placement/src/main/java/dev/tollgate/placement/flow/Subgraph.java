@@ -7,7 +7,6 @@ import java.util.BitSet;
  * copies to the result's site, to cheap cores, and to the inputs that they are joined with.
  */
 final class Subgraph {
-    private static final int OUT_BILL = 0;
     private static final int NEIGHBOURS = 6;
     /** Of the sites to which work is confined. */
     private static final int NEAREST_ALLOWED = 4;
@@ -53,7 +52,6 @@ final class Subgraph {
                 addNeighbours(copy, member, towardCores, priced);
                 if (task.outputKbps() > 0) {
                     priced.towardSites.get(resultSite).addRoute(copy, scope);
- if (OUT_BILL > 0) routes.byBill.get(resultSite).addRoute(copy, scope);
                 }
                 if (member.input() != lead.input()) {
                     addRoutesToLead(copy, lead, priced);
