@@ -1,6 +1,7 @@
 package dev.tollgate.placement.flow;
 
 import dev.tollgate.placement.AvailableCapacity;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Proves that a query does not fit by a cut: a few sites whose free cores, and whose links to all the other sites, are too
@@ -22,6 +23,9 @@ final class Bottlenecks {
     /** Sites are ordered by the widest link that joins them to the inside. */
     private final Frontier widest;
 
+    private @Nullable Flow examined;
+    private boolean proved;
+
     private double freeOut;
     private double freeIn;
     private double freeMillicores;
@@ -35,8 +39,26 @@ final class Bottlenecks {
         widest = new Frontier(network.sites);
     }
 
+    /** For another demand or another room. */
+    void forget() {
+        examined = null;
+        proved = false;
+    }
+
+    boolean haveProof() {
+        return proved;
+    }
+
     /** The market must be open for that room. */
     boolean proveTooTight(FlowDemand demand, AvailableCapacity room, Flow miss) {
+        if (!proved && !miss.equals(examined)) {
+            examined = miss;
+            proved = findCut(demand, room, miss);
+        }
+        return proved;
+    }
+
+    private boolean findCut(FlowDemand demand, AvailableCapacity room, Flow miss) {
         tally.of(miss.parts());
         int starts = 0;
         for (int resource : tally.resources()) {

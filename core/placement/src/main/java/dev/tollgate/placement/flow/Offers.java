@@ -56,16 +56,13 @@ final class Offers {
             return new Found(offer, nearby);
         }
         if (offer == null) {
-            return elsewhere(demand, nearby.nearest(), near, whole);
+            return nearby.impossible() ? new Found(null, nearby) : elsewhere(demand, nearby.nearest(), near, whole);
         }
         return new Found(offer.withinLimits ? cheaperThan(offer, demand, nearby, near, whole) : offer(demand, nearby, near, whole), nearby);
     }
 
     /** Nothing fits in the subgraph. */
     private Found elsewhere(FlowDemand demand, @Nullable Flow miss, Scope near, Scope whole) {
-        if (solver.cutRulesOut(miss, demand, room)) {
-            return new Found(null, new SolverOutcome(miss, true));
-        }
         Flow ideal = idle.equals(present) || miss == null
                 ? null
                 : solver.solveWithin(near, demand, FreeCapacities.idle(room), idle).fitting();

@@ -13,6 +13,8 @@ final class PricedRoutes {
     private static final double BLOCKED = 1e3;
     /** Makes the shorter of two free routes win. */
     private static final double HOP = 1e-18;
+    /** A route outlasts the rents that it was chosen by, but not its bill, so the bill counts so many times. */
+    private static final double BILL_WEIGHT = 2;
 
     // Work is classed by its millicores for each kbit/s, in powers of two.
     private static final int LOWEST_EXPONENT = -20;
@@ -34,7 +36,7 @@ final class PricedRoutes {
             @Nullable PricedRoutes earlier) {
         double[] lengths = new double[network.budget];
         double[] sitePrices = new double[network.sites];
-        double billPerKbps = costs.usdWeight() * durationS / FlowDemand.KBIT_PER_GB;
+        double billPerKbps = BILL_WEIGHT * costs.usdWeight() * durationS / FlowDemand.KBIT_PER_GB;
         for (int site = 0; site < network.sites; site++) {
             int compute = network.compute[site];
             sitePrices[site] = network.takesWork(site, room) ? price(compute, room, costs) : BLOCKED;

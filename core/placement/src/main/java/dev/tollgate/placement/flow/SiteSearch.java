@@ -1,5 +1,6 @@
 package dev.tollgate.placement.flow;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the sites of one query's whole tasks: it solves the flow for one choice, and lets the prices name the next. */
@@ -8,6 +9,7 @@ final class SiteSearch {
     private static final double WORTH_TRYING = 0.05;
     /** How many choices that fit may fail in a row to improve a flow. One that overflows rules out its like. */
     private static final int PATIENCE = 2;
+    private static final double ENOUGH = 0;
 
     /** With so few whole tasks, the search goes on until no choice can be cheaper, or its steps are spent. */
     private static final int FEW_TASKS = 8;
@@ -43,10 +45,13 @@ final class SiteSearch {
         cuts = new CapacityCuts(demand.wholeTasks, market.scope(), effort);
     }
 
-    /** @param firstSites by task, where to start from, or null to let the prices say */
-    SolverOutcome run(int @Nullable [] firstSites) {
+    /**
+     * @param firstSites by task, where to start from, or null to let the prices say
+     * @param showsNothingFits a quicker proof to try, if the first flow overflows
+     */
+    SolverOutcome run(int @Nullable [] firstSites, Predicate<Flow> showsNothingFits) {
         Flow first = solver.first(firstSites);
-        return first == null ? new SolverOutcome(null, true) : improve(first);
+        return first == null || (!first.fits() && showsNothingFits.test(first)) ? new SolverOutcome(first, true) : improve(first);
     }
 
     /** Goes on from a flow that was found among fewer sites. */
@@ -62,6 +67,7 @@ final class SiteSearch {
         Flow last = best;
         for (int failures = 0;
                 (failures < PATIENCE || hasFewTasks()) && solver.converged() && !solver.allAreTooDear(); ) {
+            if (ENOUGH > 0 && ceiling < Ceiling.NONE && best.fits() && best.cost() <= ENOUGH * ceiling) break;
             if (last != null) {
                 learnFrom(last);
             }

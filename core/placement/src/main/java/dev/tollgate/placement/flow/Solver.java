@@ -37,28 +37,15 @@ final class Solver {
     /** The cheapest flow among the near sites, or if none fits there, among all. */
     SolverOutcome solve(Scope near, FlowDemand demand, AvailableCapacity room, Costs costs) {
         SolverOutcome outcome = solveWithin(near, demand, room, costs);
-        if (outcome.fitting() != null || near.isWhole()) {
-            return outcome;
-        }
-        return cutRulesOut(outcome.nearest(), demand, room)
-                ? new SolverOutcome(outcome.nearest(), true)
+        return outcome.fitting() != null || outcome.impossible() || near.isWhole()
+                ? outcome
                 : widen(null, Ceiling.NONE, demand, room, costs);
     }
 
-    /** Its proofs hold only for the scope. */
+    /** The outcome is called impossible only if that is proved for the whole graph. */
     SolverOutcome solveWithin(Scope scope, FlowDemand demand, AvailableCapacity room, Costs costs) {
         market.keepWithin(scope);
         return inWholeUnits(Start.AFRESH, demand, room, costs);
-    }
-
-    /**
-     * Whether a cut proves that nothing fits in the whole graph.
-     *
-     * @param miss the nearest flow among fewer sites, if there was a route
-     */
-    boolean cutRulesOut(@Nullable Flow miss, FlowDemand demand, AvailableCapacity room) {
-        open(demand, room, Bill.UNWEIGHTED, 1);
-        return miss == null ? router.isCutOff(demand) : bottlenecks.proveTooTight(demand, room, miss);
     }
 
     /**
@@ -86,6 +73,16 @@ final class Solver {
     }
 
     private SolverOutcome inAnyShares(Start start, FlowDemand demand, AvailableCapacity room, Costs costs) {
+        bottlenecks.forget();
+        SolverOutcome outcome = repaired(start, demand, room, costs);
+        if (outcome.fitting() != null || market.scope().isWhole()) {
+            return outcome;
+        }
+        Flow miss = outcome.nearest();
+        return new SolverOutcome(miss, miss == null ? router.isCutOff(demand) : bottlenecks.proveTooTight(demand, room, miss));
+    }
+
+    private SolverOutcome repaired(Start start, FlowDemand demand, AvailableCapacity room, Costs costs) {
         SolverOutcome outcome = cheapest(start, demand, room, costs);
         Flow nearest = outcome.nearest();
         if (nearest == null || nearest.fits() || outcome.impossible() || !effort.isSpent()) {
@@ -100,7 +97,7 @@ final class Solver {
         double gb = demand.totalKbps * demand.gbPerKbps;
         double expected = 1 + costs.usdWeight() * gb * network.dearestUsdPerGb * Math.max(1, network.sites / 10.0);
         SolverOutcome outcome = search(start, demand, room, costs, expected, null);
-        if (outcome.fitting() == null && market.dearestCost() > 10 * expected) {
+        if (outcome.fitting() == null && !bottlenecks.haveProof() && market.dearestCost() > 10 * expected) {
             // Prices were so high that an overflow may have looked like a bargain.
             return search(Start.AFRESH, demand, room, costs, market.dearestCost(), null);
         }
@@ -126,7 +123,7 @@ final class Solver {
             int @Nullable [] firstSites) {
         open(demand, room, costs, PENALTY_FACTOR * expectedCost);
         SiteSearch search = new SiteSearch(demand, market, router, basis, effort, start.ceiling);
-        return start.known == null ? search.run(firstSites) : search.resume(start.known);
+        return start.known == null ? search.run(firstSites, miss -> !market.scope().isWhole() && bottlenecks.proveTooTight(demand, room, miss)) : search.resume(start.known);
     }
 
     private void open(FlowDemand demand, AvailableCapacity room, Costs costs, double penalty) {

@@ -51,10 +51,12 @@ final class Subgraph {
                 towardCores.addRoute(copy, scope);
                 addNeighbours(copy, member, towardCores, priced);
                 if (task.outputKbps() > 0) {
-                    priced.towardSites.get(resultSite).addRoute(copy, scope);
+                    addRoutes(copy, resultSite, priced);
                 }
                 if (member.input() != lead.input()) {
-                    addRoutesToLead(copy, lead, priced);
+                    for (int goal : lead.copies()) {
+                        addRoutes(copy, goal, priced);
+                    }
                 }
             }
         }
@@ -79,12 +81,10 @@ final class Subgraph {
         }
     }
 
-    /** The lowest bill is what the query would pay on an idle estate. */
-    private void addRoutesToLead(int copy, Commodity lead, PricedRoutes priced) {
-        for (int goal : lead.copies()) {
-            priced.towardSites.get(goal).addRoute(copy, scope);
-            routes.byBill.get(goal).addRoute(copy, scope);
-        }
+    /** The lowest bill is what the query would pay on an idle estate, and is a second way if the first has filled up. */
+    private void addRoutes(int from, int goal, PricedRoutes priced) {
+        priced.towardSites.get(goal).addRoute(from, scope);
+        routes.byBill.get(goal).addRoute(from, scope);
     }
 
     private static boolean mayRunAtACopy(FlowTask task) {

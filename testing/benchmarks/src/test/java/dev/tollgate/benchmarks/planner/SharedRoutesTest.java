@@ -145,6 +145,55 @@ class SharedRoutesTest {
     }
 
     @Test
+    void findsAPlacementThatJustKeepsToABudget() {
+        long[] bound = {0};
+        seeds(CASES).filter(seed -> seed % 5 != 0 && seed % 8 != 0).forEach(seed -> {
+            Situation situation = RandomCases.wide(seed);
+            if (AgainstExactSolverTest.plan(situation, Bill.UNWEIGHTED, 0) instanceof Verdict.Place cheapest) {
+                long microUsd = (long) (1.001e6 * cheapest.admission().placement().usd()) + 1;
+                Watched limited = new Watched(situation.room(), Long.MAX_VALUE, microUsd);
+                Planner planner = onStaleRoutes(situation, seed);
+                bound[0] += limited.allows(planner.plan(situation.query(), Query.MAX_VALUE, situation.room())) ? 0 : 1;
+                assertThat(limited.allows(planner.plan(situation.query(), Query.MAX_VALUE, limited)))
+                        .as("seed %d", seed)
+                        .isTrue();
+            }
+        });
+
+        assertThat(bound[0]).isGreaterThan(CASES / 20);
+    }
+
+    @Test
+    void refusalsAtOneSiteOrOneLimitReadLittleOfTheEstate() {
+        Workload workload = Workload.of("wide", 1).onSites(900).withLoad(0.01).withSeconds(1);
+        Estate estate = Estate.of(workload.topology());
+        List<Query> queries = queriesOf(workload).stream()
+                .filter(query -> query.inputs().stream().noneMatch(input -> input.sites().contains(query.resultSite())))
+                .toList();
+        Planner planner = new FlowPlanner(routes(estate, queries.get(0), EstateSnapshot.idle(estate)), TARIFF);
+        Map<String, Long> read = new TreeMap<>();
+        for (Query query : queries) {
+            int result = estate.siteIndex(query.resultSite());
+            EstateSnapshot walled = EstateSnapshot.idle(estate);
+            IntStream.range(0, estate.siteCount())
+                    .map(site -> estate.link(site, result))
+                    .filter(link -> link != Estate.NONE)
+                    .forEach(link -> walled.fill(link, 1));
+            EstateSnapshot silent = EstateSnapshot.idle(estate);
+            silent.reach()[estate.compute(result)] = false;
+            for (Watched room : List.of(
+                    new Watched(walled, Long.MAX_VALUE, Long.MAX_VALUE),
+                    new Watched(silent, Long.MAX_VALUE, Long.MAX_VALUE),
+                    new Watched(EstateSnapshot.idle(estate), 0, Long.MAX_VALUE))) {
+                read.merge(kindOf(planner.plan(query, Query.MAX_VALUE, room)), (long) room.read.cardinality(), Math::max);
+            }
+        }
+
+        assertThat(read).containsOnlyKeys("no_capacity true", "unreachable true", "placed");
+        assertThat(read.values()).allMatch(most -> most < estate.resourceCount() / 5, "under a fifth of " + estate.resourceCount());
+    }
+
+    @Test
     void threadsThatShareTheTreesPlanAsOneDoes() {
         Workload workload = Workload.of("wide", 1).withSeconds(4);
         Estate estate = Estate.of(workload.topology());
