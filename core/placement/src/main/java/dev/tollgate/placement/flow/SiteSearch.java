@@ -9,7 +9,6 @@ final class SiteSearch {
     private static final double WORTH_TRYING = 0.05;
     /** How many choices that fit may fail in a row to improve a flow. One that overflows rules out its like. */
     private static final int PATIENCE = 2;
-    private static final double ENOUGH = 0;
 
     /** With so few whole tasks, the search goes on until no choice can be cheaper, or its steps are spent. */
     private static final int FEW_TASKS = 8;
@@ -67,7 +66,6 @@ final class SiteSearch {
         Flow last = best;
         for (int failures = 0;
                 (failures < PATIENCE || hasFewTasks()) && solver.converged() && !solver.allAreTooDear(); ) {
-            if (ENOUGH > 0 && ceiling < Ceiling.NONE && best.fits() && best.cost() <= ENOUGH * ceiling) break;
             if (last != null) {
                 learnFrom(last);
             }
