@@ -46,10 +46,12 @@ final class LeastTransfers {
             double joining = 0;
             for (Commodity member : task.members()) {
                 if (member.outputKbps() > 0) {
-                    delivering += carrying(Math.min(member.kbps(), member.outputKbps()), member, trees, demand.resultSite);
+                    delivering +=
+                            carrying(Math.min(member.kbps(), member.outputKbps()), member, trees, demand.resultSite);
                 }
                 if (member.input() != lead.input()) {
-                    joining = Math.max(joining, carrying(Math.min(member.kbps(), lead.kbps()), member, trees, lead.copies()));
+                    joining = Math.max(
+                            joining, carrying(Math.min(member.kbps(), lead.kbps()), member, trees, lead.copies()));
                 }
             }
             sum += Math.max(delivering, joining);

@@ -58,15 +58,21 @@ final class Offers {
         if (offer == null) {
             return nearby.impossible() ? new Found(null, nearby) : elsewhere(demand, nearby.nearest(), near, whole);
         }
-        return new Found(offer.withinLimits ? cheaperThan(offer, demand, nearby, near, whole) : offer(demand, nearby, near, whole), nearby);
+        return new Found(
+                offer.withinLimits
+                        ? cheaperThan(offer, demand, nearby, near, whole)
+                        : offer(demand, nearby, near, whole),
+                nearby);
     }
 
     /** Nothing fits in the subgraph. */
     private Found elsewhere(FlowDemand demand, @Nullable Flow miss, Scope near, Scope whole) {
         Flow ideal = idle.equals(present) || miss == null
                 ? null
-                : solver.solveWithin(near, demand, FreeCapacities.idle(room), idle).fitting();
-        double ceiling = ideal == null ? Ceiling.NONE : value + tally.of(ideal.parts()).cost(idle);
+                : solver.solveWithin(near, demand, FreeCapacities.idle(room), idle)
+                        .fitting();
+        double ceiling =
+                ideal == null ? Ceiling.NONE : value + tally.of(ideal.parts()).cost(idle);
         SolverOutcome wider = solver.widen(null, ceiling, demand, room, present);
         Offer offer = offer(demand, wider, near, whole);
         return new Found(offer == null || ideal == null ? offer : withMargin(offer), wider);
@@ -81,7 +87,9 @@ final class Offers {
             return offer;
         }
         Offer other = offer(demand, better == null ? nearby : wider, near, whole);
-        return other != null && other.withinLimits && withMargin(other).excess < offer.excess ? withMargin(other) : offer;
+        return other != null && other.withinLimits && withMargin(other).excess < offer.excess
+                ? withMargin(other)
+                : offer;
     }
 
     /**

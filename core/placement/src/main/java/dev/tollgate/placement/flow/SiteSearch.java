@@ -50,7 +50,9 @@ final class SiteSearch {
      */
     SolverOutcome run(int @Nullable [] firstSites, Predicate<Flow> showsNothingFits) {
         Flow first = solver.first(firstSites);
-        return first == null || (!first.fits() && showsNothingFits.test(first)) ? new SolverOutcome(first, true) : improve(first);
+        return first == null || (!first.fits() && showsNothingFits.test(first))
+                ? new SolverOutcome(first, true)
+                : improve(first);
     }
 
     /** Goes on from a flow that was found among fewer sites. */

@@ -79,7 +79,8 @@ final class Solver {
             return outcome;
         }
         Flow miss = outcome.nearest();
-        return new SolverOutcome(miss, miss == null ? router.isCutOff(demand) : bottlenecks.proveTooTight(demand, room, miss));
+        return new SolverOutcome(
+                miss, miss == null ? router.isCutOff(demand) : bottlenecks.proveTooTight(demand, room, miss));
     }
 
     private SolverOutcome repaired(Start start, FlowDemand demand, AvailableCapacity room, Costs costs) {
@@ -123,7 +124,10 @@ final class Solver {
             int @Nullable [] firstSites) {
         open(demand, room, costs, PENALTY_FACTOR * expectedCost);
         SiteSearch search = new SiteSearch(demand, market, router, basis, effort, start.ceiling);
-        return start.known == null ? search.run(firstSites, miss -> !market.scope().isWhole() && bottlenecks.proveTooTight(demand, room, miss)) : search.resume(start.known);
+        return start.known == null
+                ? search.run(
+                        firstSites, miss -> !market.scope().isWhole() && bottlenecks.proveTooTight(demand, room, miss))
+                : search.resume(start.known);
     }
 
     private void open(FlowDemand demand, AvailableCapacity room, Costs costs, double penalty) {

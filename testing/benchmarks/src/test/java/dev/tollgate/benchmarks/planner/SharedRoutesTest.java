@@ -150,7 +150,8 @@ class SharedRoutesTest {
         seeds(CASES).filter(seed -> seed % 5 != 0 && seed % 8 != 0).forEach(seed -> {
             Situation situation = RandomCases.wide(seed);
             if (AgainstExactSolverTest.plan(situation, Bill.UNWEIGHTED, 0) instanceof Verdict.Place cheapest) {
-                long microUsd = (long) (1.001e6 * cheapest.admission().placement().usd()) + 1;
+                long microUsd =
+                        (long) (1.001e6 * cheapest.admission().placement().usd()) + 1;
                 Watched limited = new Watched(situation.room(), Long.MAX_VALUE, microUsd);
                 Planner planner = onStaleRoutes(situation, seed);
                 bound[0] += limited.allows(planner.plan(situation.query(), Query.MAX_VALUE, situation.room())) ? 0 : 1;
@@ -168,7 +169,8 @@ class SharedRoutesTest {
         Workload workload = Workload.of("wide", 1).onSites(900).withLoad(0.01).withSeconds(1);
         Estate estate = Estate.of(workload.topology());
         List<Query> queries = queriesOf(workload).stream()
-                .filter(query -> query.inputs().stream().noneMatch(input -> input.sites().contains(query.resultSite())))
+                .filter(query ->
+                        query.inputs().stream().noneMatch(input -> input.sites().contains(query.resultSite())))
                 .toList();
         Planner planner = new FlowPlanner(routes(estate, queries.get(0), EstateSnapshot.idle(estate)), TARIFF);
         Map<String, Long> read = new TreeMap<>();
@@ -185,12 +187,14 @@ class SharedRoutesTest {
                     new Watched(walled, Long.MAX_VALUE, Long.MAX_VALUE),
                     new Watched(silent, Long.MAX_VALUE, Long.MAX_VALUE),
                     new Watched(EstateSnapshot.idle(estate), 0, Long.MAX_VALUE))) {
-                read.merge(kindOf(planner.plan(query, Query.MAX_VALUE, room)), (long) room.read.cardinality(), Math::max);
+                read.merge(
+                        kindOf(planner.plan(query, Query.MAX_VALUE, room)), (long) room.read.cardinality(), Math::max);
             }
         }
 
         assertThat(read).containsOnlyKeys("no_capacity true", "unreachable true", "placed");
-        assertThat(read.values()).allMatch(most -> most < estate.resourceCount() / 5, "under a fifth of " + estate.resourceCount());
+        assertThat(read.values())
+                .allMatch(most -> most < estate.resourceCount() / 5, "under a fifth of " + estate.resourceCount());
     }
 
     @Test
