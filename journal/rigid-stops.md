@@ -59,6 +59,7 @@ Three cells of real processes, with round trips of 90 to 220 ms, on four cores o
 
 | trial | before | after |
 | --- | --- | --- |
+| Rigid jobs alone, from other regions | 3 of 44 stopped after their start | none of 2,130 |
 | Five clean restarts, under three holders | 1 job stopped | none |
 | From an urgent query's admission at a far site to the job's stop | not measured | 0.22 s |
 

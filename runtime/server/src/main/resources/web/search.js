@@ -113,7 +113,8 @@ function explainAdmission({ placement, lease, now }, asked) {
     lease.remaining_s > 0
       ? `The lease is held for ${duration(lease.remaining_s)} more.`
       : "The lease has no time left, and ends unless it is renewed.";
-  const state = lease.state === "held" ? held : `It has ended: ${lease.state}.`;
+  const stop = lease.preempted ? ` It was preempted at ${lease.preempted.at}.` : "";
+  const state = lease.state === "held" ? held : `It has ended: ${lease.state}.${stop}`;
   const parts = placement.parts.map((part) => [
     inputName(asked, part.input),
     percent(part.share),

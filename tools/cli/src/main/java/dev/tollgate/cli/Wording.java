@@ -39,7 +39,11 @@ final class Wording {
                 ? ""
                 : record.held()
                         ? " The lease is held for " + number(lease.remainingS()) + " s more."
-                        : " The lease has ended: " + lease.state().name().toLowerCase(Locale.ROOT) + ".";
+                        : " The lease has ended: " + lease.state().name().toLowerCase(Locale.ROOT) + "."
+                                + (lease.preempted() == null
+                                        ? ""
+                                        : " It was preempted at "
+                                                + lease.preempted().at() + ".");
         String down = lease == null || lease.down().isEmpty() ? "" : " DOWN: " + String.join(", ", lease.down()) + ".";
         return record.id() + " was " + outcome(record.decision()) + "." + state + down;
     }
