@@ -415,6 +415,22 @@ test("a lapsed loan is not added to a current one, and a stranded quota is only 
   await opened.close();
 });
 
+test("memory and GPUs are shown at their site and under their tenant, and are not taken for cores", async () => {
+  const view = busyView(TOPOLOGY);
+  const figures = { ...view.resources[0], capacity: 8000, healthy: 8000, reserved: 6000 };
+  view.resources.push({ ...figures, name: "a/memory_gb" }, { ...figures, name: "resources.gpus:ml" });
+  const loan = { resource: "a", owner: "west", borrower: "east", amount: 8000, figures: "fresh" };
+  view.loans = [loan, { ...loan, resource: "a/memory_gb" }];
+  const day = await (await page.request.get(`${cluster.url}/v1/activity`, { headers: authorized() })).json();
+  day.tenants = [{ ...day.tenants[0], tenant: "ml", limit: { name: "ml", max_resources: { gpus: 8 } } }];
+  const opened = await openMadeUp(TOPOLOGY, {}, { "/v1/capacity": view, "/v1/activity": day });
+  await opened.locator("#loans tr", { hasText: /east8 cores0 Gbit\/s$/ }).waitFor();
+  await opened.locator("#tenant-rows tr", { hasText: /^ml.*6 gpus of 8 gpus/ }).waitFor();
+  await opened.locator(".site[data-name=a]").dispatchEvent("click");
+  await opened.locator("#picked tr", { hasText: /^a\/memory_gb75%6 memory_gb/ }).waitFor();
+  await opened.close();
+});
+
 /** A day of 14 tenants, the first of which has the most refusals, and of one incident. */
 async function madeUpDay() {
   const day = await (await page.request.get(`${cluster.url}/v1/activity`, { headers: authorized() })).json();

@@ -20,13 +20,14 @@ const faults = [];
 let browser;
 
 const SITES = [NEAR, FAR].map((site) => ({ name: site, region: "r", servers: 4, cores_per_server: 8 }));
+const WITH_MEMORY = SITES.map((site) => ({ ...site, resources: { memory_gb: 16 } }));
 const LINKS = [{ a: NEAR, b: FAR, gbps: 10, usd_per_gb: 0.02, rtt_ms: 10 }];
 
 /** One query each 2 s, that runs at NEAR, and sends FAR a result for a cent. */
 const steady = (count, edit) =>
   Array.from({ length: count }, (_, index) => {
-    const { cores = 8, runs = 1, ...more } = edit(index);
-    const inputs = [{ sites: [NEAR], allowed_sites: [NEAR], gb: 1, output_gb: 0.5, cores }];
+    const { cores = 8, runs = 1, resources, ...more } = edit(index);
+    const inputs = [{ sites: [NEAR], allowed_sites: [NEAR], gb: 1, output_gb: 0.5, cores, resources }];
     const query = { id: `q${index}`, tenant: MARKUP, duration_s: runs, result_site: FAR, inputs, ...more };
     return JSON.stringify({ at_s: 2 * index, runs_s: runs, query });
   });
@@ -34,7 +35,8 @@ const steady = (count, edit) =>
 async function write(name, tenants, lines, command = "replay", ...options) {
   const cwd = join(folder, name);
   mkdirSync(cwd);
-  writeFileSync(join(cwd, "topology.json"), JSON.stringify({ sites: SITES, links: LINKS, tenants }));
+  const sites = lines[0].includes("memory_gb") ? WITH_MEMORY : SITES;
+  writeFileSync(join(cwd, "topology.json"), JSON.stringify({ sites, links: LINKS, tenants }));
   writeFileSync(join(cwd, "trace.jsonl"), lines.join("\n"));
   const files = ["--topology=topology.json", "--trace=trace.jsonl", `--report=../${name}.html`];
   const env = { ...process.env, TOLLGATE_JAVA_OPTIONS: "-XX:TieredStopAtLevel=1 -XX:+UseSerialGC" };
@@ -65,6 +67,11 @@ before(async () => {
       "deadlines",
       [],
       steady(10, () => ({ cores: 32, runs: 20, finish_within_s: 30 })),
+    ),
+    write(
+      "memory",
+      [],
+      steady(60, (index) => ({ resources: { memory_gb: index % 2 ? 20 : 4 } })),
     ),
     write("what-if", [], halfTooLarge, "what-if", `--servers=${NEAR}=5`),
     write(
@@ -152,6 +159,15 @@ test("names the quota that causes every refusal, as text", async () => {
   assert.ok((await page.innerText("#enlarge")).includes(`quota of cores of ${MARKUP}`));
   assert.ok((await page.innerText("#changes li")).includes(`${MARKUP} from 4 to 8`));
   assert.equal(await page.locator("img").count(), 0);
+});
+
+test("names the memory that is too small, and not its site's cores", async () => {
+  const page = await open("memory");
+  assert.ok((await page.innerText("#enlarge")).includes(`resource ${NEAR}/memory_gb`));
+  assert.match(
+    await page.innerText("#changes li"),
+    /memory_gb of the site \S+ from 16 to 2\d\.\s+Refusals go from 50% to 0%/,
+  );
 });
 
 test("says nothing of a month from two minutes", async () => {
