@@ -32,6 +32,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Nested tenants, and limits on runs](nested-tenants.md)
 - [Sharing by weight](weights.md)
 - [Choosing copies](copies.md)
+- [Memory, GPUs and other named resources](named-resources.md)
 - [The solver](solver.md)
 - [Planning at 300 sites](planning-at-scale.md)
 - [What an operator reads of 10,000 tenants](large-estates-views.md)
