@@ -5,6 +5,7 @@ import dev.tollgate.audit.SpeedSamples;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Site;
 import dev.tollgate.model.Speed;
 import dev.tollgate.replay.world.LeaderProcess;
 import dev.tollgate.replay.world.Scheduler;
@@ -114,12 +115,20 @@ public final class SpeedsFit implements Invariant {
                                 && stamp.precedes(one.report));
     }
 
+    /** A draining site takes no new work, but has the cores that its topology gives it, even if they were added with the drain. */
+    private static long capacityIn(Estate estate, String resource) {
+        return estate.topology().sites().stream()
+                .filter(site -> site.name().equals(resource) && site.state() == Site.State.DRAINING)
+                .mapToLong(site -> 1000L * site.servers() * site.coresPerServer())
+                .findFirst()
+                .orElse(estate.resource(estate.resourceIndex(resource)).capacity());
+    }
+
     /** A site that is cut off from its owner cannot know of a lower one. */
     private long highestCapacity(String resource) {
         return capacities.versionsSince(0).stream()
                 .filter(estate -> estate.resourceIndex(resource) != Estate.NONE)
-                .mapToLong(estate ->
-                        estate.resource(estate.resourceIndex(resource)).capacity())
+                .mapToLong(estate -> capacityIn(estate, resource))
                 .max()
                 .orElse(0);
     }
