@@ -184,6 +184,21 @@ class RoutingTest {
         assertThat(reply.get().at("/detail")).contains("stopping");
     }
 
+    @Test
+    void aProbeOnATourIsPassedFromAgentToAgentAndOnlyTheLastAnswers() throws Exception {
+        nodes.start(second, "iad-1");
+        assertThat(provesLink(1)).isTrue();
+        List<Message.Stop> onward = List.of(new Message.Stop("iad", List.of(), null));
+        second.network.sendToSite("fra", new Message.Probe("second", 1, 2, List.of(), null, onward, null));
+
+        Message.Echo echo;
+        do {
+            echo = (Message.Echo) nextBesidesStandbyEchoes(Duration.ofSeconds(20));
+        } while (echo.nonce() != 2);
+        assertThat(echo.to()).isEqualTo("iad");
+        assertThat(echo.behind()).extracting(Message.Visit::site).containsExactly("fra");
+    }
+
     private boolean provesLink(long nonce) throws InterruptedException {
         second.network.sendToSite("fra", new Message.Probe("second", 1, nonce, List.of("iad")));
         for (Message heard; (heard = second.messages.poll(2, TimeUnit.SECONDS)) != null; ) {
