@@ -2,6 +2,9 @@ package dev.tollgate.testbed.faults;
 
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.client.Reservation;
+import dev.tollgate.client.BlockingClient;
+import java.time.Duration;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Topology;
@@ -24,6 +27,10 @@ final class Overloads {
     private static final int PEAK_S = 12;
     private static final int CALM_S = 6;
     private static final int WATCHED_S = 12;
+    private static final int FLOOD_S = 20;
+    private static final double FLOODS_WAIT_S = 10;
+    private static final int HOLDERS = 300;
+    private static final double HOLDERS_LEASE_S = 10;
     private static final List<String> SITES = NineSites.sitesOf("eu");
 
     private Overloads() {}
@@ -43,18 +50,11 @@ final class Overloads {
     }
 
     static void tenTimesThePeak(Stage stage) throws IOException, InterruptedException {
-        // With the optimizing compiler, the peak goes on rising for minutes, to more than a tenth of what the clients
-        // can send.
-        for (Node replica : stage.replicas(stage.estate.cells().get(0))) {
-            stage.cluster.setEnvironment(replica.name(), Map.of("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1"));
-        }
-        stage.endure(stage.saboteur.kill(stage.replicas(stage.estate.cells().get(0))), 0);
+        restartWithoutTheOptimizer(stage);
         try (Surge surge = new Surge(stage, SITES)) {
-            surge.findPeak(CALM_S);
-            confine(stage, 1);
-            double peak = peakOf(stage, surge);
+            double peak = peakOnOneCore(stage, surge);
             long beganUs = surge.offer(peak / 2, CALM_S);
-            long endedUs = surge.offer(10 * peak, 20);
+            long endedUs = surge.offer(10 * peak, FLOOD_S);
             long lastUs = surge.offer(peak / 2, WATCHED_S);
             Sample all = surge.end();
             stage.verdict.note("it decided %,.0f a second in the overload, and %,.0f after it"
@@ -62,6 +62,56 @@ final class Overloads {
                             Surge.rateOf(all, beganUs, endedUs), Surge.rateOf(all, endedUs + 5 * SECOND_US, lastUs)));
             judge(stage, "the overload", all, beganUs, endedUs);
         }
+    }
+
+    /** The holders are of the flood's own tenant, and use its clients, so nothing but the kind of request sets them apart. */
+    static void floodsBesideHolders(Stage stage) throws IOException, InterruptedException {
+        restartWithoutTheOptimizer(stage);
+        try (Surge surge = new Surge(stage, SITES)) {
+            double peak = peakOnOneCore(stage, surge);
+            List<Reservation> holders = IntStream.range(0, HOLDERS)
+                    .mapToObj(number -> surge.hold(number, HOLDERS_LEASE_S))
+                    .toList()
+                    .stream()
+                    .map(BlockingClient::await)
+                    .toList();
+            requireRunning(stage, holders, "were admitted");
+
+            long beganUs = surge.offer(peak / 2, CALM_S);
+            surge.allowToWait(FLOODS_WAIT_S);
+            long endedUs = surge.offer(10 * peak, FLOOD_S);
+            surge.allowToWait(0);
+            surge.offer(peak / 2, WATCHED_S);
+            Sample all = surge.end();
+            requireRunning(stage, holders, "ran through the flood of queries");
+            double rate = Surge.rateOf(all, beganUs, endedUs);
+            stage.verdict.target(rate >= peak / 2, "it decided %,.0f a second in the flood".formatted(rate));
+            judge(stage, "the flood", all, beganUs, endedUs);
+
+            List<Node> agents = SITES.stream().flatMap(site -> stage.agents(site).stream()).toList();
+            long sent = StrayRenewals.flood(agents, Duration.ofSeconds(FLOOD_S));
+            requireRunning(stage, holders, "ran through %,d renewals of unknown IDs".formatted(sent));
+            holders.forEach(Reservation::close);
+        }
+    }
+
+    private static void requireRunning(Stage stage, List<Reservation> holders, String what) {
+        long running = holders.stream().filter(Reservation::mayRun).count();
+        stage.verdict.require(running == holders.size(), "%d of %d holders %s".formatted(running, holders.size(), what));
+    }
+
+    /** With the optimizing compiler, the peak goes on rising for minutes, to more than a tenth of what the clients can send. */
+    private static void restartWithoutTheOptimizer(Stage stage) throws IOException, InterruptedException {
+        for (Node replica : stage.replicas(stage.estate.cells().get(0))) {
+            stage.cluster.setEnvironment(replica.name(), Map.of("JAVA_TOOL_OPTIONS", "-XX:TieredStopAtLevel=1"));
+        }
+        stage.endure(stage.saboteur.kill(stage.replicas(stage.estate.cells().get(0))), 0);
+    }
+
+    private static double peakOnOneCore(Stage stage, Surge surge) throws IOException, InterruptedException {
+        surge.findPeak(CALM_S);
+        confine(stage, 1);
+        return peakOf(stage, surge);
     }
 
     static void lossNearThePeak(Stage stage, boolean wholeSite) throws IOException, InterruptedException {

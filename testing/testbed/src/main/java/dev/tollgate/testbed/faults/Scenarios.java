@@ -187,6 +187,11 @@ public final class Scenarios {
                     Overloads::onOneCell,
                     Overloads::tenTimesThePeak),
             new Scenario(
+                    "flood",
+                    "holders renew through ten times the peak in queries that may wait, and a flood of unknown IDs",
+                    Overloads::onOneCell,
+                    Overloads::floodsBesideHolders),
+            new Scenario(
                     "busy-leader",
                     "a leader is killed at 70% of its cell's peak",
                     Overloads::onOneCell,

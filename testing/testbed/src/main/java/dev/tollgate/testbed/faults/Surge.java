@@ -1,5 +1,6 @@
 package dev.tollgate.testbed.faults;
 
+import dev.tollgate.client.Reservation;
 import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.Input;
@@ -38,6 +39,7 @@ final class Surge implements AutoCloseable {
     private final long tag = ClientClock.micros();
     private volatile double perSecond;
     private volatile int leastOpen;
+    private volatile double maxWaitS;
     private double dueUs = (double) ClientClock.micros();
     private long sent;
 
@@ -74,6 +76,18 @@ final class Surge implements AutoCloseable {
         perSecond = rate;
         TimeUnit.SECONDS.sleep(seconds);
         return ClientClock.micros();
+    }
+
+    /** For the queries that are sent from now on. All fit, so none has to wait for room. */
+    void allowToWait(double seconds) {
+        maxWaitS = seconds;
+    }
+
+    /** A lease that is kept by one of the clients that send the surge, on its connections. */
+    CompletableFuture<Reservation> hold(int number, double leaseS) {
+        String site = sites.get(number % sites.size());
+        Query query = small("held" + tag + "." + number, site).withLeaseS(leaseS);
+        return clients.of(query.id()).reserve(query);
     }
 
     /** Stops sending, and returns once each query is decided or its client has given up. */
@@ -123,11 +137,15 @@ final class Surge implements AutoCloseable {
         }
     }
 
+    private static Query small(String name, String site) {
+        return Query.of(name + "@" + site, 1, List.of(Input.of(List.of(site), 0, 0.001))).withValue(Crowd.PRICELESS);
+    }
+
     private void send(long sentUs) {
         String site = sites.get((int) (sent % sites.size()));
-        Query query = Query.of("surge" + tag + "." + sent++ + "@" + site, 1, List.of(Input.of(List.of(site), 0, 0.001)))
-                .withValue(Crowd.PRICELESS)
-                .withLeaseS(Crowd.LONGEST_LEASE_S);
+        Query query = small("surge" + tag + "." + sent++, site)
+                .withLeaseS(Crowd.LONGEST_LEASE_S)
+                .withMaxWaitS(maxWaitS);
         TollgateClient client = clients.of(query.id());
         open.incrementAndGet();
         var unused = client.submit(query)
