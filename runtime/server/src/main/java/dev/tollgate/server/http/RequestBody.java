@@ -8,6 +8,8 @@ final class RequestBody {
     /** Room is needed before a batch can be parsed, so a glance tells whether it submits or reads. */
     private static final Pattern SUBMIT_OR_READ = Pattern.compile("\"(?:query\"\\s{0,8}:|get\")");
 
+    private static final Pattern ENDING = Pattern.compile("\"(?:complete|cancel)\"");
+
     private static final int LONGEST_MATCH = 16;
 
     private final Endpoint endpoint;
@@ -17,6 +19,7 @@ final class RequestBody {
     private Runnable giveBack = () -> {};
     private int size;
     private boolean aboutLeases;
+    private boolean hasEndings;
 
     RequestBody(Endpoint endpoint, Room.Kinds rooms, String caller) {
         this.endpoint = endpoint;
@@ -32,11 +35,9 @@ final class RequestBody {
         }
         bytes.appendBuffer(chunk);
         if (aboutLeases && endpoint.cargo() == Endpoint.Cargo.OPS) {
-            int from = Math.max(0, size - chunk.length() - LONGEST_MATCH);
-            aboutLeases = size <= Limits.QUERY_BYTES
-                    && !SUBMIT_OR_READ
-                            .matcher(bytes.getString(from, size, "ISO-8859-1"))
-                            .find();
+            String latest = bytes.getString(Math.max(0, size - chunk.length() - LONGEST_MATCH), size, "ISO-8859-1");
+            aboutLeases = size <= Limits.QUERY_BYTES && !SUBMIT_OR_READ.matcher(latest).find();
+            hasEndings = aboutLeases && (hasEndings || ENDING.matcher(latest).find());
         }
         hold(size);
     }
@@ -47,7 +48,7 @@ final class RequestBody {
 
     /** Without tokens all are one caller, so a flood of batches must still leave room and turns for bodies of other kinds. */
     String kind() {
-        return caller + " " + endpoint.path() + (size <= Limits.TINY_BODY_BYTES ? "" : " larger");
+        return caller + " " + endpoint.path() + (hasEndings ? " endings" : "") + (size <= Limits.TINY_BODY_BYTES ? "" : " larger");
     }
 
     /** For a batch that has been parsed, whose ops take more than its text. */

@@ -3,6 +3,7 @@ package dev.tollgate.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.stream.IntStream;
 import io.vertx.core.buffer.Buffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,6 +45,13 @@ class RequestBodyTest {
                 .isInstanceOf(HttpRefusal.class);
         assertThat(batch("{'ops':[{'op':'renew','id':'query'}]}" + padding).isAboutLeases())
                 .isTrue();
+    }
+
+    @Test
+    void batchesOfEndingsLeaveRoomForOneOfRenewals() {
+        assertThatThrownBy(() -> IntStream.range(0, 100).forEach(batch -> batch("'cancel'" + " ".repeat(92))))
+                .isInstanceOf(HttpRefusal.class);
+        assertThat(batch("'renew'" + " ".repeat(500)).isAboutLeases()).isTrue();
     }
 
     @Test

@@ -29,6 +29,7 @@ final class Overloads {
     private static final int WATCHED_S = 12;
     private static final int FLOOD_S = 20;
     private static final double FLOODS_WAIT_S = 10;
+    private static final double OPEN_AT_THE_FLOODS_PEAK_S = 0.7;
     private static final int HOLDERS = 300;
     private static final double HOLDERS_LEASE_S = 10;
     private static final List<String> SITES = NineSites.sitesOf("eu");
@@ -52,7 +53,8 @@ final class Overloads {
     static void tenTimesThePeak(Stage stage) throws IOException, InterruptedException {
         restartWithoutTheOptimizer(stage);
         try (Surge surge = new Surge(stage, SITES)) {
-            double peak = peakOnOneCore(stage, surge);
+            warmUpAndConfine(stage, surge);
+            double peak = peakOf(stage, surge);
             long beganUs = surge.offer(peak / 2, CALM_S);
             long endedUs = surge.offer(10 * peak, FLOOD_S);
             long lastUs = surge.offer(peak / 2, WATCHED_S);
@@ -68,7 +70,9 @@ final class Overloads {
     static void floodsBesideHolders(Stage stage) throws IOException, InterruptedException {
         restartWithoutTheOptimizer(stage);
         try (Surge surge = new Surge(stage, SITES)) {
-            double peak = peakOnOneCore(stage, surge);
+            warmUpAndConfine(stage, surge);
+            double peak = surge.findPeak(PEAK_S, OPEN_AT_THE_FLOODS_PEAK_S);
+            stage.verdict.require(peak > 0, "the peak is %,.0f decisions a second".formatted(peak));
             List<Reservation> holders = IntStream.range(0, HOLDERS)
                     .mapToObj(number -> surge.hold(number, HOLDERS_LEASE_S))
                     .toList()
@@ -108,10 +112,9 @@ final class Overloads {
         stage.endure(stage.saboteur.kill(stage.replicas(stage.estate.cells().get(0))), 0);
     }
 
-    private static double peakOnOneCore(Stage stage, Surge surge) throws IOException, InterruptedException {
+    private static void warmUpAndConfine(Stage stage, Surge surge) throws IOException, InterruptedException {
         surge.findPeak(CALM_S);
         confine(stage, 1);
-        return peakOf(stage, surge);
     }
 
     static void lossNearThePeak(Stage stage, boolean wholeSite) throws IOException, InterruptedException {
