@@ -12,8 +12,11 @@ import java.util.function.Consumer;
  * rank, the IDs' owners take turns. Only the leader's thread may use it.
  */
 final class Triage {
-    /** Of each rank, for an owner that is alone. */
-    static final int MOST_WAITING = 100_000;
+    /** Of each rank for leases, for an owner that is alone. */
+    private static final int MOST_FOR_LEASES = 100_000;
+
+    /** Nothing but this bounds those, and they must fit in a small heap. */
+    static final int MOST_FOR_OTHER_IDS = 20_000;
 
     /** The clients have given such a request up by then, and sent it again. */
     static final long STALE_MS = 5000;
@@ -38,7 +41,11 @@ final class Triage {
 
     private static final class Rank {
         final RoundRobin<Flow, Waiting> flows = new RoundRobin<>();
-        final FairShare places = FairShare.givingOneTenant(MOST_WAITING);
+        final FairShare places;
+
+        Rank(int most) {
+            places = FairShare.givingOneTenant(most);
+        }
 
         Waiting remove() {
             Waiting next = flows.remove();
@@ -53,9 +60,9 @@ final class Triage {
         }
     }
 
-    private final Rank renewals = new Rank();
-    private final Rank aboutLeases = new Rank();
-    private final Rank aboutOtherIds = new Rank();
+    private final Rank renewals = new Rank(MOST_FOR_LEASES);
+    private final Rank aboutLeases = new Rank(MOST_FOR_LEASES);
+    private final Rank aboutOtherIds = new Rank(MOST_FOR_OTHER_IDS);
     private final Consumer<Inbox.Call> refuse;
 
     Triage(Consumer<Inbox.Call> refuse) {

@@ -89,7 +89,7 @@ class InboxTest {
     @Test
     void whatWaitsForItsTurnIsBoundedAndGoesStale() {
         leader.backedUp = true;
-        offer(Triage.MOST_WAITING + 7, new Request.Renew("stray"));
+        offer(Triage.MOST_FOR_OTHER_IDS + 7, new Request.Renew("stray"));
         assertThat(turn()).isEmpty();
         assertThat(refusals).hasSize(7);
 
@@ -98,7 +98,7 @@ class InboxTest {
         assertThat(turn()).isEmpty();
         assertThat(shed.of(Shed.LEADER_BEHIND)).isEqualTo(refusals.size()).isGreaterThan(7);
         timed.refuseAll(Answer.RESIGNED);
-        assertThat(refusals).hasSize(Triage.MOST_WAITING + 7);
+        assertThat(refusals).hasSize(Triage.MOST_FOR_OTHER_IDS + 7);
     }
 
     @Test

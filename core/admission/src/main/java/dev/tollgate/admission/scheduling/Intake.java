@@ -31,6 +31,9 @@ public final class Intake {
     /** Past this delay a heavy tenant's new queries are refused at once, since a queue that only grows helps nobody. */
     private static final long MAX_DELAY = 750 * Timeline.MILLISECOND;
 
+    /** Each turn looks at every lane, so more of them make the leader slower just as it is behind. */
+    private static final int MOST_LATE_LANES = 2000;
+
     private static final int PLANS_TIMED_TOGETHER = 8;
 
     /** A longer queue than this is deep. Shallow ones keep their own turns. */
@@ -221,8 +224,14 @@ public final class Intake {
         }
     }
 
-    /** A late queue is its tenant's fault if it would be late with the leader to itself, or is most of the backlog. */
+    /**
+     * A late queue is its tenant's fault if it would be late with the leader to itself, or is most of the backlog. A backlog of
+     * very many tenants is no one's, and takes no more from any.
+     */
     boolean isOverloaded(String tenant) {
+        if (busyLanes > MOST_LATE_LANES && mayBeLate()) {
+            return true;
+        }
         Lane lane = mayBeLate() ? lanes.get(tenant) : null;
         return lane != null
                 && delay(lane) > MAX_DELAY

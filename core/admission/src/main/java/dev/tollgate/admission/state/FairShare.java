@@ -57,6 +57,11 @@ public final class FairShare {
         }
     }
 
+    /** How many hold any of it. */
+    public synchronized int tenants() {
+        return byTenant.size();
+    }
+
     /** Whether {@link Backlog} blames the tenant for what is held. */
     public synchronized boolean isHeavy(String tenant, long modest) {
         Holding holding = byTenant.get(tenant);

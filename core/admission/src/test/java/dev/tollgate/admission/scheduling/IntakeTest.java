@@ -58,6 +58,21 @@ class IntakeTest {
     }
 
     @Test
+    void aLateBacklogOfVeryManyTenantsTakesNoMoreFromAny() {
+        for (int name = 0; name < 3000; name++) {
+            add("flood" + name, 1, 1);
+        }
+        assertThat(intake.isOverloaded("another")).isFalse();
+        time.moveTo(Timeline.SECOND);
+        assertThat(intake.isOverloaded("another")).isTrue();
+
+        while (intake.size() > 1000) {
+            intake.takeTurn(Intake.TURN);
+        }
+        assertThat(intake.isOverloaded("another")).isFalse();
+    }
+
+    @Test
     void aTenantIsBlamedOnlyForWhatIsStillQueued() {
         add("flood", 600, 1);
         time.moveTo(Timeline.SECOND);

@@ -10,6 +10,7 @@ final class RetryWindow {
     static final int LONGEST_PAUSE_S = 30;
 
     private static final int SMALLEST = 8;
+    private static final int MOST_LET_PAST = 32;
     private static final long TOLERATED_QUEUE_MS = 30;
 
     /** A shorter backlog is soon decided, and its queries should not wait behind newer ones. */
@@ -35,6 +36,11 @@ final class RetryWindow {
         yielding &= nowMs < backlogEndsMs;
         filled |= yielding && open >= size;
         return !yielding || open < size;
+    }
+
+    /** Whether so many have been let past it that they are a backlog themselves. */
+    boolean isOverrun() {
+        return open >= size + MOST_LET_PAST;
     }
 
     void enter() {

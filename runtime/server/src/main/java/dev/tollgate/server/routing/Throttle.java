@@ -1,11 +1,13 @@
 package dev.tollgate.server.routing;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.state.FairShare;
 
 /**
  * Refuses requests of one kind at this node while a cell is behind with them, so that the excess costs the cell nothing.
- * Tenants that have little open are never the ones refused. One large batch, or an election at a modest rate, passes untouched.
+ * Tenants that have little open are refused last. One large batch, or an election at a modest rate, passes untouched.
  *
  * <p>The node may have a second's worth of the cell's answers open. While even the quickest answers are slow, they
  * have stood in a queue, and that allowance shrinks. Answers that are slow for their own reasons never shrink it.
@@ -13,11 +15,17 @@ import dev.tollgate.admission.state.FairShare;
 final class Throttle {
     static final int ALWAYS_OPEN = 200;
 
+    /** More tenants than this can be a flood, though each has next to nothing open. */
+    static final int TENANTS_ALWAYS_OPEN = 500;
+
     private static final long SLOT_MS = 100;
     private static final int SLOTS_A_SECOND = 10;
     private static final long PATIENCE_MS = 1000;
     private static final long PATIENCE_WITH_A_QUEUE_MS = 400;
     private static final long AFTER_REFUSAL_MS = 20;
+    /** Far less than the queue that a tenant has at a leader which refuses it, so that queue never runs dry. */
+    private static final long AFTER_A_TENANTS_REFUSAL_MS = 90;
+
     private static final long TOLERATED_QUEUE_MS = 250;
     private static final long MOST_ALLOWANCE_MS = 1000;
     private static final long REGAINED_IN_A_SLOT_MS = 50;
@@ -27,6 +35,9 @@ final class Throttle {
     private final int[] decidedBySlot = new int[SLOTS_A_SECOND];
     private final FairShare shares = FairShare.ofTotal(Integer.MAX_VALUE);
     private final RetryWindow retries = new RetryWindow();
+    /** Those that the leader is refusing. Of hundreds of nodes, none may have enough open to notice the flood by itself. */
+    private final Map<String, Long> shedUntilMs = new HashMap<>();
+
     private long slot;
     private int decidedInLastSecond;
     private int open;
@@ -45,7 +56,7 @@ final class Throttle {
     synchronized boolean enterAsRetry(String tenant, long nowMs) {
         moveTo(nowMs);
         // The window is often far below a modest amount, so only a tenant with under half the mean may pass it.
-        if ((!retries.hasRoom(nowMs) && shares.isHeavy(tenant, 0)) || !enter(tenant, nowMs)) {
+        if ((!retries.hasRoom(nowMs) && (shares.isHeavy(tenant, 0) || retries.isOverrun())) || !enter(tenant, nowMs)) {
             return false;
         }
         retries.enter();
@@ -65,14 +76,17 @@ final class Throttle {
     /** If it returns true, call {@link #leave} with the answer. */
     synchronized boolean enter(String tenant, long nowMs) {
         moveTo(nowMs);
-        boolean behind = open >= Math.max(ALWAYS_OPEN, decidedInLastSecond * allowanceMs / 1000);
+        long allowance = decidedInLastSecond * allowanceMs / 1000;
+        boolean behind = open >= Math.max(ALWAYS_OPEN, allowance);
         if (behind) {
             behindSinceMs = nowMs - lastBehindMs > PATIENCE_MS / 2 ? nowMs : behindSinceMs;
             lastBehindMs = nowMs;
         }
         boolean full = (behind && nowMs - behindSinceMs > (queueing ? PATIENCE_WITH_A_QUEUE_MS : PATIENCE_MS))
                 || (open >= ALWAYS_OPEN && nowMs - refusedAtMs < AFTER_REFUSAL_MS);
-        if ((full && shares.isHeavy(tenant, ALWAYS_OPEN)) || !shares.tryTake(tenant, 1)) {
+        boolean blamed = full
+                && (shares.isHeavy(tenant, ALWAYS_OPEN) || shares.tenants() >= Math.max(TENANTS_ALWAYS_OPEN, allowance));
+        if (blamed || nowMs < shedUntilMs.getOrDefault(tenant, Long.MIN_VALUE) || !shares.tryTake(tenant, 1)) {
             return false;
         }
         open++;
@@ -85,6 +99,9 @@ final class Throttle {
         shares.giveBack(tenant, 1);
         if (answer instanceof Answer.Overloaded overloaded && !overloaded.cellsFault()) {
             refusedAtMs = nowMs;
+            if (Answer.OVERLOADED.equals(answer)) {
+                shedUntilMs.put(tenant, nowMs + AFTER_A_TENANTS_REFUSAL_MS);
+            }
         } else if (!(answer instanceof Answer.Unavailable)) {
             decidedBySlot[Math.floorMod(slot, SLOTS_A_SECOND)]++;
             decidedInLastSecond++;
@@ -112,6 +129,7 @@ final class Throttle {
         long present = Math.floorDiv(nowMs, SLOT_MS);
         if (present > slot) {
             reviewAllowance();
+            shedUntilMs.values().removeIf(untilMs -> untilMs <= nowMs);
         }
         for (slot = Math.max(slot, present - SLOTS_A_SECOND); slot < present; ) {
             int index = Math.floorMod(++slot, SLOTS_A_SECOND);

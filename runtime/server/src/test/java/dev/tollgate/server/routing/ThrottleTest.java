@@ -105,6 +105,42 @@ class ThrottleTest {
     }
 
     @Test
+    void keepsTheQueueShortThoughEachQueryOfAFloodHasATenantOfItsOwn() {
+        Queue<Map.Entry<String, Long>> open = new ArrayDeque<>();
+        for (long ms = 0; ms < 30_000; ms++) {
+            for (int offer = 0; offer < 20; offer++) {
+                String tenant = ms + "." + offer;
+                if (throttle.enter(tenant, ms)) {
+                    open.add(Map.entry(tenant, ms));
+                }
+            }
+            for (int answer = 0; answer < 2; answer++) {
+                throttle.leave(open.element().getKey(), DECIDED, open.remove().getValue(), ms);
+            }
+        }
+
+        assertThat(open).hasSizeLessThanOrEqualTo(2000);
+    }
+
+    @Test
+    void holdsBackTheRetriesOfAFloodUnderManyNames() {
+        IntStream.range(0, 100 * Throttle.ALWAYS_OPEN).forEach(op -> throttle.refused(false, 0));
+
+        assertThat(IntStream.range(0, 1000).filter(op -> throttle.enterAsRetry("flood" + op, 1)))
+                .hasSize(40);
+    }
+
+    @Test
+    void sparesALeaderTheTenantThatItRefusesHoweverLittleIsOpen() {
+        throttle.enter("flood", 0);
+        throttle.leave("flood", Answer.OVERLOADED, 0, 5);
+
+        assertThat(throttle.enter("flood", 50)).isFalse();
+        assertThat(throttle.enter("light", 50)).isTrue();
+        assertThat(throttle.enter("flood", 100)).isTrue();
+    }
+
+    @Test
     void refusesAFloodUnderManyNames() {
         assertThat(IntStream.range(0, 2000).filter(op -> throttle.enter("flood" + op % 50, 10L * op)))
                 .hasSize(1001);
