@@ -19,6 +19,7 @@ final class Connections {
     private static final long GRACE_US = 10_000_000;
 
     private static final long IDLE_US = 60_000_000;
+    private static final int BUSY_IN_A_FLOOD = 8;
 
     /** Something to send once a connection is free. */
     interface User {
@@ -42,6 +43,7 @@ final class Connections {
 
     private final Map<Call.Pace, Integer> busy = new EnumMap<>(Call.Pace.class);
     private int dialling;
+    private boolean hasRenewed;
     private boolean closed;
 
     Connections(URI node, Loop loop, Transport transport, Consumer<Throwable> dialFailed) {
@@ -100,7 +102,7 @@ final class Connections {
             Deque<User> users = waiting.get(pace);
             // No pace may hold every connection.
             while (!closed && users != null && !users.isEmpty() && busy(pace) < dials.mostConnections / 2) {
-                if (!idle.isEmpty()) {
+                if (idle.size() > keptFrom(pace)) {
                     lend(idle.pop(), users.remove());
                 } else {
                     if (++unserved > dialling && dials.begin(busy(pace) == 0, loop.micros())) {
@@ -112,7 +114,18 @@ final class Connections {
         }
     }
 
+    /** A flood may hold every other connection for seconds, and the node may be too busy to take a new one. */
+    private int keptFrom(Call.Pace pace) {
+        boolean isKept = hasRenewed
+                && pace != Call.Pace.RENEWAL
+                && busy(Call.Pace.RENEWAL) == 0
+                && busy(pace) > 0
+                && closeAtUs.size() - idle.size() >= BUSY_IN_A_FLOOD;
+        return isKept ? 1 : 0;
+    }
+
     private void lend(Connection connection, User user) {
+        hasRenewed |= user.pace() == Call.Pace.RENEWAL;
         busy.merge(user.pace(), 1, Integer::sum);
         closeAtUs.put(connection, loop.micros() + user.pace().timeoutS * 1_000_000L + GRACE_US);
         user.use(connection).onComplete(ended -> {

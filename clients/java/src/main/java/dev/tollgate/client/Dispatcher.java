@@ -47,12 +47,14 @@ final class Dispatcher {
     private final Map<LaneKey, Lane> lanes = new HashMap<>();
     private final Map<Home, Long> sharesUntilUs = new HashMap<>();
     private final Set<Call> open = new HashSet<>();
+    private final SubmitQueue submits;
     private long answeredUs = Long.MIN_VALUE;
     private boolean closed;
 
     Dispatcher(Loop loop, Transport transport, ClientOptions options) {
         this.loop = loop;
         this.options = options;
+        submits = new SubmitQueue(loop, this::sendNow);
         nodes = options.urls().stream()
                 .map(url -> new NodeState(url, loop, transport))
                 .toList();
@@ -87,6 +89,14 @@ final class Dispatcher {
     }
 
     private void send(Call call) {
+        if (call.query() == null) {
+            sendNow(call);
+        } else {
+            submits.add(call);
+        }
+    }
+
+    private void sendNow(Call call) {
         if (call.answer.isDone()) {
             open.remove(call);
             return;

@@ -1,0 +1,52 @@
+package dev.tollgate.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A client's renewals beside its own flood of submits. */
+class OwnFloodTest extends ClientRig {
+    @Test
+    void aRenewalWaitsBehindOneTurnOfSubmitsAtMost() {
+        TollgateClient client = client();
+        client.blocking().renew("held");
+        List<CompletableFuture<?>> submits = new ArrayList<>();
+        IntStream.range(0, 20 * SubmitQueue.IN_A_TURN).forEach(number -> submits.add(client.submit(query("q" + number))));
+        first.asked.clear();
+        int[] before = {-1};
+        first.script = (op, id) -> {
+            before[0] = op.equals("renew") ? first.asked.size() : before[0];
+            return FakeNode.held(id, 30);
+        };
+
+        loop.await(client.renew("held"));
+        assertThat(before[0]).isBetween(0, 2 * SubmitQueue.IN_A_TURN);
+        assertThat(first.asked).hasSizeLessThan(4 * SubmitQueue.IN_A_TURN);
+        submits.forEach(loop::await);
+    }
+
+    @Test
+    void aRenewalNeedsNoNewConnectionWhileSubmitsHoldAllOthers() {
+        first.script = (op, id) -> op.equals("submit") ? FakeNode.never() : FakeNode.held(id, 30);
+        TollgateClient client =
+                client(options -> options.withUrls(List.of(first.url())).withBatching(ClientOptions.Batching.NEVER));
+        client.blocking().renew("held");
+        for (int number = 0; number < 400; number++) {
+            var unused = client.submit(query("q" + number).withMaxWaitS(number % 2));
+        }
+        loop.pass(200);
+        int connections = first.connections.get();
+
+        for (int round = 0; round < 3; round++) {
+            long beforeUs = loop.micros();
+            assertThat(client.blocking().renew("held").mayRun()).isTrue();
+            assertThat(loop.micros() - beforeUs).as("one round trip").isEqualTo(1000);
+            loop.pass(10);
+        }
+        assertThat(first.connections).hasValue(connections);
+    }
+}
