@@ -54,7 +54,7 @@ final class Dispatcher {
     Dispatcher(Loop loop, Transport transport, ClientOptions options) {
         this.loop = loop;
         this.options = options;
-        submits = new SubmitQueue(loop, this::sendNow);
+        submits = new SubmitQueue(loop);
         nodes = options.urls().stream()
                 .map(url -> new NodeState(url, loop, transport))
                 .toList();
@@ -86,13 +86,14 @@ final class Dispatcher {
         closed = true;
         List.copyOf(open).forEach(call -> fail(call, "The client was closed before the answer came."));
         nodes.forEach(NodeState::close);
+        submits.finish();
     }
 
     private void send(Call call) {
         if (call.query() == null) {
             sendNow(call);
         } else {
-            submits.add(call);
+            submits.add(() -> sendNow(call));
         }
     }
 
@@ -151,6 +152,14 @@ final class Dispatcher {
     }
 
     private void replied(NodeState node, Call call, Reply reply) {
+        if (call.query() != null && reply.status() == Exchange.NO_REPLY) {
+            submits.add(() -> takeReply(node, call, reply));
+        } else {
+            takeReply(node, call, reply);
+        }
+    }
+
+    private void takeReply(NodeState node, Call call, Reply reply) {
         long nowUs = loop.micros();
         call.tried = node;
         record(node, call, reply, nowUs);

@@ -2,11 +2,10 @@ package dev.tollgate.client;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
-import java.util.function.Consumer;
 
 /**
  * A client has one thread, and a flood of its own submits would keep its renewals waiting behind their encoding and their
- * answers. So only so many leave before the loop has seen to its timers and sockets. It holds only calls that are open anyway.
+ * answers. So it sees to only so many before the loop has looked at its timers and sockets. It holds only calls that are open anyway.
  */
 final class SubmitQueue {
     static final int IN_A_TURN = 1000;
@@ -14,32 +13,38 @@ final class SubmitQueue {
     private static final long NEXT_TURN_US = 1000;
 
     private final Loop loop;
-    private final Consumer<Call> send;
-    private final Queue<Call> waiting = new ArrayDeque<>();
-    private int sentInTurn;
+    private final Queue<Runnable> waiting = new ArrayDeque<>();
+    private int doneInTurn;
 
-    SubmitQueue(Loop loop, Consumer<Call> send) {
+    SubmitQueue(Loop loop) {
         this.loop = loop;
-        this.send = send;
     }
 
-    void add(Call call) {
-        waiting.add(call);
-        sendWhatMayLeave();
+    /** Takes the sending of one submit, or the handling of its failure, of which a lost node brings very many at once. */
+    void add(Runnable step) {
+        waiting.add(step);
+        runWhatMay();
     }
 
-    private void sendWhatMayLeave() {
-        while (sentInTurn < IN_A_TURN && !waiting.isEmpty()) {
+    private void runWhatMay() {
+        while (doneInTurn < IN_A_TURN && !waiting.isEmpty()) {
             // Early, so that the next turn is due by the time that this one is used up.
-            if (++sentInTurn == IN_A_TURN / 2) {
+            if (++doneInTurn == IN_A_TURN / 2) {
                 loop.after(NEXT_TURN_US, this::beginTurn);
             }
-            send.accept(waiting.remove());
+            waiting.remove().run();
+        }
+    }
+
+    /** For a client that closes, whose timers end. */
+    void finish() {
+        while (!waiting.isEmpty()) {
+            waiting.remove().run();
         }
     }
 
     private void beginTurn() {
-        sentInTurn = 0;
-        sendWhatMayLeave();
+        doneInTurn = 0;
+        runWhatMay();
     }
 }

@@ -2,6 +2,9 @@ package dev.tollgate.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import dev.tollgate.model.Exchange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +30,22 @@ class OwnFloodTest extends ClientRig {
         assertThat(before[0]).isBetween(0, 2 * SubmitQueue.IN_A_TURN);
         assertThat(first.asked).hasSizeLessThan(4 * SubmitQueue.IN_A_TURN);
         submits.forEach(loop::await);
+    }
+
+    @Test
+    void theSubmitsThatALostNodeLeavesAreTakenUpOverManyTurns() {
+        first.script = (op, id) -> FakeNode.never();
+        TollgateClient client = client();
+        List<CompletableFuture<?>> submits = new ArrayList<>();
+        IntStream.range(0, 10 * SubmitQueue.IN_A_TURN).forEach(number -> submits.add(client.submit(query("q" + number))));
+        loop.pass(100);
+        first.paused = true;
+        submits.forEach(loop::await);
+
+        Map<Long, Long> failedAtOnce = recorded.stream()
+                .filter(exchange -> exchange.status() == Exchange.NO_REPLY)
+                .collect(Collectors.groupingBy(Exchange::answeredUs, Collectors.counting()));
+        assertThat(failedAtOnce.values()).isNotEmpty().allMatch(count -> count <= 2 * SubmitQueue.IN_A_TURN);
     }
 
     @Test

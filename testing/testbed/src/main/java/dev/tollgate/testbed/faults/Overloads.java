@@ -29,7 +29,6 @@ final class Overloads {
     private static final int WATCHED_S = 12;
     private static final int FLOOD_S = 20;
     private static final double FLOODS_WAIT_S = 10;
-    private static final double OPEN_AT_THE_FLOODS_PEAK_S = 0.7;
     private static final int HOLDERS = 300;
     private static final double HOLDERS_LEASE_S = 10;
     private static final List<String> SITES = NineSites.sitesOf("eu");
@@ -71,7 +70,7 @@ final class Overloads {
         restartWithoutTheOptimizer(stage);
         try (Surge surge = new Surge(stage, SITES)) {
             warmUpAndConfine(stage, surge);
-            double peak = surge.findPeak(PEAK_S, OPEN_AT_THE_FLOODS_PEAK_S);
+            double peak = peakUnderPressure(surge);
             stage.verdict.require(peak > 0, "the peak is %,.0f decisions a second".formatted(peak));
             List<Reservation> holders = IntStream.range(0, HOLDERS)
                     .mapToObj(number -> surge.hold(number, HOLDERS_LEASE_S))
@@ -97,6 +96,13 @@ final class Overloads {
             requireRunning(stage, holders, "ran through %,d renewals of unknown IDs".formatted(sent));
             holders.forEach(Reservation::close);
         }
+    }
+
+    /** Its batches grow with the load, so a cell that is pressed decides up to twice as much as one that is only kept busy. */
+    private static double peakUnderPressure(Surge surge) throws IOException, InterruptedException {
+        double busy = surge.findPeak(CALM_S);
+        long endedUs = surge.offer(4 * busy, CALM_S);
+        return Math.max(busy, Surge.rateOf(surge.end(), endedUs - CALM_S * SECOND_US / 2, endedUs));
     }
 
     private static void requireRunning(Stage stage, List<Reservation> holders, String what) {

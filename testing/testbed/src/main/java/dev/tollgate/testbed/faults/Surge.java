@@ -55,16 +55,11 @@ final class Surge implements AutoCloseable {
 
     /** Keeps the cell busy for that long, and returns the decisions a second of the last third. */
     double findPeak(int seconds) throws IOException, InterruptedException {
-        return findPeak(seconds, OPEN_AT_THE_PEAK_S);
-    }
-
-    /** With that many seconds' worth of decisions open. A cell whose answers take nearly so long is not kept busy. */
-    double findPeak(int seconds, double openS) throws IOException, InterruptedException {
         leastOpen = LEAST_OPEN_AT_THE_PEAK;
         for (int second = 0; second < seconds; second++) {
             long before = answered.get();
             TimeUnit.SECONDS.sleep(1);
-            leastOpen = Math.max(LEAST_OPEN_AT_THE_PEAK, (int) (openS * (answered.get() - before)));
+            leastOpen = Math.max(LEAST_OPEN_AT_THE_PEAK, (int) (OPEN_AT_THE_PEAK_S * (answered.get() - before)));
         }
         long endUs = ClientClock.micros();
         return rateOf(end(), endUs - seconds * SECOND_US / 3, endUs);
