@@ -92,9 +92,16 @@ final class Dispatcher {
     private void send(Call call) {
         if (call.query() == null) {
             sendNow(call);
-        } else {
-            submits.add(() -> sendNow(call));
+            return;
         }
+        long queuedUs = loop.micros();
+        submits.add(call.failures > 0, () -> {
+            if (loop.micros() > Math.max(giveUpUs(call), queuedUs + STALL_US)) {
+                fail(call, "The client has more submits than it can send in time.");
+            } else {
+                sendNow(call);
+            }
+        });
     }
 
     private void sendNow(Call call) {
@@ -153,7 +160,7 @@ final class Dispatcher {
 
     private void replied(NodeState node, Call call, Reply reply) {
         if (call.query() != null && reply.status() == Exchange.NO_REPLY) {
-            submits.add(() -> takeReply(node, call, reply));
+            submits.add(true, () -> takeReply(node, call, reply));
         } else {
             takeReply(node, call, reply);
         }
@@ -198,7 +205,7 @@ final class Dispatcher {
             call.stalledAt(node);
         }
         long soonestUs = Math.max(nowUs + pauseUs, call.barredUntilUs(choose(call, nowUs)));
-        long giveUpUs = call.dueUs() + options.patience().toMillis() * 1000;
+        long giveUpUs = giveUpUs(call);
         String why = "No node gave an answer. The last one tried was " + node.url + ": " + reply.detail();
         if (soonestUs > giveUpUs || nodes.stream().allMatch(NodeState::untrusted)) {
             fail(call, why);
@@ -208,6 +215,10 @@ final class Dispatcher {
         if (call.onlyReads() && !closed && allAreDown()) {
             cutShort(call, giveUpUs - nowUs, why);
         }
+    }
+
+    private long giveUpUs(Call call) {
+        return call.dueUs() + options.patience().toMillis() * 1000;
     }
 
     /** A try at a frozen node takes seconds to fail. One that could change something is waited for, since its answer matters. */

@@ -12,8 +12,12 @@ final class SubmitQueue {
 
     private static final long NEXT_TURN_US = 1000;
 
+    /** The retries that an overload leaves would keep new queries waiting, so they are sure of only one step in so many. */
+    private static final int STEPS_FOR_A_RETRY = 8;
+
     private final Loop loop;
-    private final Queue<Runnable> waiting = new ArrayDeque<>();
+    private final Queue<Runnable> fresh = new ArrayDeque<>();
+    private final Queue<Runnable> failed = new ArrayDeque<>();
     private int doneInTurn;
 
     SubmitQueue(Loop loop) {
@@ -21,26 +25,35 @@ final class SubmitQueue {
     }
 
     /** Takes the sending of one submit, or the handling of its failure, of which a lost node brings very many at once. */
-    void add(Runnable step) {
-        waiting.add(step);
+    void add(boolean hasFailed, Runnable step) {
+        (hasFailed ? failed : fresh).add(step);
         runWhatMay();
     }
 
     private void runWhatMay() {
-        while (doneInTurn < IN_A_TURN && !waiting.isEmpty()) {
+        while (doneInTurn < IN_A_TURN && !isEmpty()) {
             // Early, so that the next turn is due by the time that this one is used up.
             if (++doneInTurn == IN_A_TURN / 2) {
                 loop.after(NEXT_TURN_US, this::beginTurn);
             }
-            waiting.remove().run();
+            runNext();
         }
     }
 
     /** For a client that closes, whose timers end. */
     void finish() {
-        while (!waiting.isEmpty()) {
-            waiting.remove().run();
+        while (!isEmpty()) {
+            runNext();
         }
+    }
+
+    private boolean isEmpty() {
+        return fresh.isEmpty() && failed.isEmpty();
+    }
+
+    private void runNext() {
+        boolean isARetrysTurn = fresh.isEmpty() || (!failed.isEmpty() && doneInTurn % STEPS_FOR_A_RETRY == 0);
+        (isARetrysTurn ? failed : fresh).remove().run();
     }
 
     private void beginTurn() {

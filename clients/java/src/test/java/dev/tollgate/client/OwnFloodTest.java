@@ -2,12 +2,12 @@ package dev.tollgate.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import dev.tollgate.model.Exchange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -18,7 +18,8 @@ class OwnFloodTest extends ClientRig {
         TollgateClient client = client();
         client.blocking().renew("held");
         List<CompletableFuture<?>> submits = new ArrayList<>();
-        IntStream.range(0, 20 * SubmitQueue.IN_A_TURN).forEach(number -> submits.add(client.submit(query("q" + number))));
+        IntStream.range(0, 20 * SubmitQueue.IN_A_TURN)
+                .forEach(number -> submits.add(client.submit(query("q" + number))));
         first.asked.clear();
         int[] before = {-1};
         first.script = (op, id) -> {
@@ -37,7 +38,8 @@ class OwnFloodTest extends ClientRig {
         first.script = (op, id) -> FakeNode.never();
         TollgateClient client = client();
         List<CompletableFuture<?>> submits = new ArrayList<>();
-        IntStream.range(0, 10 * SubmitQueue.IN_A_TURN).forEach(number -> submits.add(client.submit(query("q" + number))));
+        IntStream.range(0, 10 * SubmitQueue.IN_A_TURN)
+                .forEach(number -> submits.add(client.submit(query("q" + number))));
         loop.pass(100);
         first.paused = true;
         submits.forEach(loop::await);
@@ -46,6 +48,19 @@ class OwnFloodTest extends ClientRig {
                 .filter(exchange -> exchange.status() == Exchange.NO_REPLY)
                 .collect(Collectors.groupingBy(Exchange::answeredUs, Collectors.counting()));
         assertThat(failedAtOnce.values()).isNotEmpty().allMatch(count -> count <= 2 * SubmitQueue.IN_A_TURN);
+    }
+
+    @Test
+    void aNewSubmitPassesABacklogOfRetriesWhichStillMoves() {
+        SubmitQueue queue = new SubmitQueue(loop);
+        List<String> done = new ArrayList<>();
+        IntStream.range(0, 10 * SubmitQueue.IN_A_TURN).forEach(step -> queue.add(true, () -> done.add("retry")));
+        done.clear();
+        IntStream.range(0, 10 * SubmitQueue.IN_A_TURN).forEach(step -> queue.add(false, () -> done.add("new")));
+        loop.pass(100);
+
+        assertThat(done).hasSize(19 * SubmitQueue.IN_A_TURN);
+        assertThat(done.subList(0, 80)).filteredOn("retry"::equals).hasSize(10);
     }
 
     @Test

@@ -36,7 +36,8 @@ final class RequestBody {
         bytes.appendBuffer(chunk);
         if (aboutLeases && endpoint.cargo() == Endpoint.Cargo.OPS) {
             String latest = bytes.getString(Math.max(0, size - chunk.length() - LONGEST_MATCH), size, "ISO-8859-1");
-            aboutLeases = size <= Limits.QUERY_BYTES && !SUBMIT_OR_READ.matcher(latest).find();
+            aboutLeases = size <= Limits.QUERY_BYTES
+                    && !SUBMIT_OR_READ.matcher(latest).find();
             hasEndings = aboutLeases && (hasEndings || ENDING.matcher(latest).find());
         }
         hold(size);
@@ -48,7 +49,8 @@ final class RequestBody {
 
     /** Without tokens all are one caller, so a flood of batches must still leave room and turns for bodies of other kinds. */
     String kind() {
-        return caller + " " + endpoint.path() + (hasEndings ? " endings" : "") + (size <= Limits.TINY_BODY_BYTES ? "" : " larger");
+        return caller + " " + endpoint.path() + (hasEndings ? " endings" : "")
+                + (size <= Limits.TINY_BODY_BYTES ? "" : " larger");
     }
 
     /** For a batch that has been parsed, whose ops take more than its text. */

@@ -1,9 +1,9 @@
 package dev.tollgate.server.routing;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.state.FairShare;
+import java.util.HashMap;
+import java.util.Map;
 
 /**
  * Refuses requests of one kind at this node while a cell is behind with them, so that the excess costs the cell nothing.
@@ -85,7 +85,8 @@ final class Throttle {
         boolean full = (behind && nowMs - behindSinceMs > (queueing ? PATIENCE_WITH_A_QUEUE_MS : PATIENCE_MS))
                 || (open >= ALWAYS_OPEN && nowMs - refusedAtMs < AFTER_REFUSAL_MS);
         boolean blamed = full
-                && (shares.isHeavy(tenant, ALWAYS_OPEN) || shares.tenants() >= Math.max(TENANTS_ALWAYS_OPEN, allowance));
+                && (shares.isHeavy(tenant, ALWAYS_OPEN)
+                        || shares.tenants() >= Math.max(TENANTS_ALWAYS_OPEN, allowance));
         if (blamed || nowMs < shedUntilMs.getOrDefault(tenant, Long.MIN_VALUE) || !shares.tryTake(tenant, 1)) {
             return false;
         }

@@ -2,9 +2,8 @@ package dev.tollgate.testbed.faults;
 
 import static java.util.Objects.requireNonNullElse;
 
-import dev.tollgate.client.Reservation;
 import dev.tollgate.client.BlockingClient;
-import java.time.Duration;
+import dev.tollgate.client.Reservation;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Topology;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -72,12 +72,13 @@ final class Overloads {
             warmUpAndConfine(stage, surge);
             double peak = peakUnderPressure(surge);
             stage.verdict.require(peak > 0, "the peak is %,.0f decisions a second".formatted(peak));
-            List<Reservation> holders = IntStream.range(0, HOLDERS)
-                    .mapToObj(number -> surge.hold(number, HOLDERS_LEASE_S))
-                    .toList()
-                    .stream()
-                    .map(BlockingClient::await)
-                    .toList();
+            List<Reservation> holders =
+                    IntStream.range(0, HOLDERS)
+                            .mapToObj(number -> surge.hold(number, HOLDERS_LEASE_S))
+                            .toList()
+                            .stream()
+                            .map(BlockingClient::await)
+                            .toList();
             requireRunning(stage, holders, "were admitted");
 
             long beganUs = surge.offer(peak / 2, CALM_S);
@@ -91,7 +92,8 @@ final class Overloads {
             stage.verdict.target(rate >= peak / 2, "it decided %,.0f a second in the flood".formatted(rate));
             judge(stage, "the flood", all, beganUs, endedUs);
 
-            List<Node> agents = SITES.stream().flatMap(site -> stage.agents(site).stream()).toList();
+            List<Node> agents =
+                    SITES.stream().flatMap(site -> stage.agents(site).stream()).toList();
             long sent = StrayRenewals.flood(agents, Duration.ofSeconds(FLOOD_S));
             requireRunning(stage, holders, "ran through %,d renewals of unknown IDs".formatted(sent));
             holders.forEach(Reservation::close);
@@ -107,7 +109,8 @@ final class Overloads {
 
     private static void requireRunning(Stage stage, List<Reservation> holders, String what) {
         long running = holders.stream().filter(Reservation::mayRun).count();
-        stage.verdict.require(running == holders.size(), "%d of %d holders %s".formatted(running, holders.size(), what));
+        stage.verdict.require(
+                running == holders.size(), "%d of %d holders %s".formatted(running, holders.size(), what));
     }
 
     /** With the optimizing compiler, the peak goes on rising for minutes, to more than a tenth of what the clients can send. */

@@ -1,7 +1,7 @@
 package dev.tollgate.testbed.faults;
 
-import dev.tollgate.client.Reservation;
 import dev.tollgate.client.ClientClock;
+import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
@@ -138,7 +138,8 @@ final class Surge implements AutoCloseable {
     }
 
     private static Query small(String name, String site) {
-        return Query.of(name + "@" + site, 1, List.of(Input.of(List.of(site), 0, 0.001))).withValue(Crowd.PRICELESS);
+        return Query.of(name + "@" + site, 1, List.of(Input.of(List.of(site), 0, 0.001)))
+                .withValue(Crowd.PRICELESS);
     }
 
     private void send(long sentUs) {
