@@ -80,6 +80,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Getting requests to leaders, and probes to agents](transport.md)
 - [Do the mesh and the packed format earn their code?](wire.md)
 - [The client: batching without waiting, and telling slow from dead](client.md)
+- [Renewing once for each holder](lease-groups.md)
 - [Limits by number do not bound memory](limits.md)
 - [Keeping tenants apart when IDs are shared](tenant-ids.md)
 - [Reading what users write](user-input.md)

@@ -12,7 +12,7 @@ import java.util.List;
  * @param drop they leave before the others are added, and keep only the time that they have
  */
 public record GroupRound(long round, List<String> add, List<String> drop) {
-    /** It bounds the work of one record, and the size of one answer. */
+    /** It bounds the work of one record, and the size of one answer. The ledger applies it, so it changes only with the feature level. */
     public static final int MAX_MEMBERS = 2000;
 
     /** A longer lease may need a pin at each renewal, which is a matter of that lease alone. */
