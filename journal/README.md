@@ -80,7 +80,6 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Getting requests to leaders, and probes to agents](transport.md)
 - [Do the mesh and the packed format earn their code?](wire.md)
 - [The client: batching without waiting, and telling slow from dead](client.md)
-- [Renewing once for each holder](lease-groups.md)
 - [Limits by number do not bound memory](limits.md)
 - [Keeping tenants apart when IDs are shared](tenant-ids.md)
 - [Reading what users write](user-input.md)
@@ -136,6 +135,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Planning ahead of the leader](planning-ahead.md)
 - [Single requests and the Java client](hand-offs.md)
 - [Pinning a long lease while it is booked](early-pins.md)
+- [Renewing once for each holder](lease-groups.md)
 - [The peer on etcd](peer.md)
 - [Scaling to 100 sites and 1,000 machines](scaling.md)
 - [Cost that follows use: 300 sites, 24 cells and 10,000 tenants](cost-follows-use.md)

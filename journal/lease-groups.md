@@ -53,13 +53,22 @@ Other work kept the machine at a load average of about 45 on 32 cores, so these 
 
 The first column already has the cheaper single answer: one comparison while all terms are fresh, and a look at a placement's sites before its links. A trial of that alone took a leader's renewals from 61 to 26 ms a second.
 
-REAL
+On real processes, three replicas and three agents shared four cores with `load`, which held 37,000 leases of 12 s. The first column is the same client with groups turned off.
+CPU was read over 8 s with no new queries, 8 s after the last one. The nodes' figure includes their compilers and all fixed costs.
+
+| CPU, ms a second | one by one | in groups |
+| --- | --- | --- |
+| all nodes | 810, 881, 870 | 418, 457, 497 |
+| `load`, with its audit | 241, 242, 225 | 52, 51, 53 |
+
+The leader was then killed. Neither way lost a lease at this size, here or in the stand-in, so only the large estate can show that the backlog's losses are gone.
+In the stand-in, waits were normal after 5 s either way.
 
 ## Wrong guesses
 
 - **That the log would halve.** Its records did. Its bytes fell by 6%, since a packed renewal is little more than its ID, and admissions are most of the log.
-- **That keeping the suspects made a dead site cheap.** The first version worked out what was down for each suspect in each round. A busy group has ten rounds in the time of one renewal, so that
-  cost more than single renewals had: 244 ms of the leaders' CPU in the 8 s after a loss. Each member's list is now kept until the down resources change.
+- **That keeping the suspects made a dead site cheap.** The first version worked out what was down for each suspect in each round. A busy group has ten rounds in the time of one renewal, and that
+  took 244 ms of the leaders' CPU in the 8 s after a loss, in one profile. Each member's list is now kept until the down resources change, which takes 64.
 - **That random seeds would surely show a member promised past its term.** Few members lived to the end of a long outage. With longer lives, a leader that ignores terms fails 4 of 160 seeds, and `GroupsTest` scripts the case.
 
 ## The checks

@@ -59,7 +59,8 @@ class LeaseGroupsIT {
     }
 
     private static void hold(TollgateClient client, LocalCluster cluster) throws Exception {
-        var asked = IntStream.range(0, 12).mapToObj(n -> client.reserve(query(n))).toList();
+        var asked =
+                IntStream.range(0, 12).mapToObj(n -> client.reserve(query(n))).toList();
         List<Reservation> held = asked.stream().map(one -> await(one)).toList();
         Reservation forgotten = held.get(0);
         Reservation cancelled = held.get(1);
@@ -71,7 +72,9 @@ class LeaseGroupsIT {
         cluster.kill(await(client.capacity()).cells().get(0).leader());
 
         assertThat(await(cancelled.lost())).contains("cancelled");
-        Poll.await(PATIENCE, () -> await(client.get(forgotten.id())).record().lease().state() == Lease.State.EXPIRED);
+        Poll.await(
+                PATIENCE,
+                () -> await(client.get(forgotten.id())).record().lease().state() == Lease.State.EXPIRED);
         assertThat(held.subList(2, held.size())).allMatch(Reservation::mayRun);
     }
 
