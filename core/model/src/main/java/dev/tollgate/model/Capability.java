@@ -89,7 +89,7 @@ public enum Capability {
     /** Nodes send each other the most common requests, answers and echoes in a packed form. */
     PACKED_MESSAGES(FeatureLevel.FIVE),
 
-    /** Gossip lists only the resources whose figures have changed, and a request for a term implies its standing shares. */
+    /** Gossip lists only the resources whose figures or prices have changed, and a request for a term implies its standing shares. */
     SPARSE_GOSSIP(FeatureLevel.FIVE),
 
     /** An owner names its ailing sites and links in gossip, so other leaders seldom probe what they do not use. */

@@ -3,6 +3,7 @@ package dev.tollgate.pricing;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
@@ -69,9 +70,10 @@ class PeerPressuresTest {
 
     @Test
     void ratesThatRiseFadeAndVanishAreNeverFarOut() {
+        List<Signal> signals = List.of(Signal.values());
         SplittableRandom dice = new SplittableRandom(1);
         for (int round = 0; round < 300; round++) {
-            sender.own.add(dice.nextInt(RESOURCES), Signal.values()[dice.nextInt(3)], dice.nextDouble(10));
+            sender.own.add(dice.nextInt(RESOURCES), signals.get(dice.nextInt(3)), dice.nextDouble(10));
             sender.own.fade(0.5);
             if (round % 100 == 99) {
                 sender.own.clear();

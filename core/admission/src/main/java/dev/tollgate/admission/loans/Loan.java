@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <ol>
  *   <li>A booking lacks room at another cell's site. {@code Earmarks.book}.
  *   <li>The need goes out with the next gossip, with a request for a term. {@code BorrowedLoan.demand},
- *       {@code LoanTerm.request}, {@code GossipExchange}; {@code ToldLines} and {@code Receipts} pick what has changed.
+ *       {@code LoanTerm.request}, {@code GossipExchange}; {@code DeadBand}, {@code ToldLines} and {@code Receipts} pick what has changed.
  *   <li>The owner logs the term, and lends or recalls. {@code LentLoan.hear}, {@code Lender.lend},
  *       {@code QuotaDivision}; in the ledger, {@code Lapses.grant} and {@code Accounts.raiseLent}.
  *   <li>The borrower logs the loan, and the booking takes it. {@code BorrowedLoan.hear}, {@code Earmarks.review}.
