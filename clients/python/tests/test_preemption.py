@@ -42,6 +42,15 @@ def test_a_stop_is_told_in_time_and_cancels_the_query(world: World, later: Answe
     assert world.node.endings == ["cancel q"]
 
 
+def test_a_zero_with_no_reason_takes_no_grant_back(world: World) -> None:
+    answers = iter([speed("q", 1), speed("q", 0)])
+    with holder(world, lambda _: next(answers, speed("q", 1))).reserve(QUERY) as reservation:
+        world.sleep(0.7)
+        assert reservation.speed.speed == 1
+        world.sleep(5)
+    assert world.node.endings == ["complete q"]
+
+
 def test_a_stand_ins_renewals_do_not_outlast_the_grant(world: World) -> None:
     answers = iter([speed("q", 1)])
     client = holder(world, lambda _: next(answers, BUSY))

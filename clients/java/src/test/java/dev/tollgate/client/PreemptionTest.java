@@ -87,6 +87,20 @@ class PreemptionTest extends ClientRig {
     }
 
     @Test
+    void aZeroWithNoReasonTakesNoGrantBackAndExtendsNone() {
+        Reservation reservation = rigidClient().blocking().reserve(query("q"));
+        speeds = id -> speed(id, 0);
+        loop.pass(1000);
+        speeds = id -> speed(id, 1);
+        loop.pass(5000);
+        assertThat(reservation.mayRun()).isTrue();
+
+        speeds = id -> speed(id, 0);
+        loop.pass(2100);
+        assertPreempted(reservation, "could not be confirmed");
+    }
+
+    @Test
     void aGrantAfterASuspendDoesNotReviveTheWork() {
         Reservation reservation = rigidClient().blocking().reserve(query("q"));
         loop.suspend(3000);
