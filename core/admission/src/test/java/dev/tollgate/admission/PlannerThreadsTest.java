@@ -106,4 +106,17 @@ class PlannerThreadsTest {
 
         assertThat(cell.results.get("q").outcome()).isEqualTo("admit");
     }
+
+    @Test
+    void itWorksInBeatsOnlyWhileManyQueriesAwaitFarSites() {
+        cell.halfTrip = 40 * Timeline.MILLISECOND;
+        IntStream.range(0, 8000).forEach(number -> cell.submit(1 + number / 4000.0, query("q" + number, 0.001), 100));
+        cell.runUntil(1);
+        assertThat(cell.leader.beat()).isZero();
+        cell.runUntil(2.9);
+        assertThat(cell.leader.beat()).isEqualTo(4 * Timeline.MILLISECOND);
+        cell.runUntil(5);
+        assertThat(cell.leader.beat()).isZero();
+        assertThat(cell.results.values()).hasSize(8000).allMatch(result -> result.outcome().equals("admit"));
+    }
 }

@@ -30,7 +30,7 @@ public final class StandIn {
     private final List<StandInCell> cells = new ArrayList<>();
     private long phaseBeganAt = System.nanoTime();
 
-    private StandIn(StandInSettings settings) {
+    StandIn(StandInSettings settings) {
         this.settings = settings;
         world = new StandInEstate(settings);
         while (cells.size() < settings.cells) {
@@ -40,10 +40,10 @@ public final class StandIn {
 
     public static void main(String[] args) throws Exception {
         System.out.println("StandIn " + String.join(" ", args));
-        new StandIn(new StandInSettings(args)).run();
+        new StandIn(new StandInSettings(args)).run().print();
     }
 
-    private void run() throws InterruptedException, ExecutionException, ReflectiveOperationException {
+    StandInReport run() throws InterruptedException, ExecutionException, ReflectiveOperationException {
         Lockstep lockstep = new Lockstep(cells, world, settings.threads);
         int copies =
                 (int) Math.max(1, Math.round(settings.rate * settings.age / OLD_QUERIES_PER_SITE / settings.sites));
@@ -67,7 +67,7 @@ public final class StandIn {
         lockstep.runUntil(settings.until);
         profiler("stop,collapsed,file=" + settings.profile);
         ended("timing");
-        new StandInReport(settings, world.estate, cells).print();
+        return new StandInReport(settings, world.estate, cells);
     }
 
     private void makeTraffic(int copies) {

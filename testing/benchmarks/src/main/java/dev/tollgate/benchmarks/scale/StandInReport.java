@@ -28,7 +28,7 @@ final class StandInReport {
     private final double seconds;
     private final Tally busiest;
     private final Tally quietest;
-    private final Tally all = new Tally();
+    final Tally all = new Tally();
 
     StandInReport(StandInSettings settings, Estate estate, List<StandInCell> cells) {
         this.settings = settings;
