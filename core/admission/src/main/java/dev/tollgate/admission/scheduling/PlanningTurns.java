@@ -161,12 +161,14 @@ public final class PlanningTurns {
 
     /** Takes the next turn's queries, and plans those that it does not begin to draft. */
     private void takeArrivals(long turn, boolean progressed, long turnEnds) {
-        List<Attempt> due = intake.takeTurn(turn);
+        boolean handsOver = load.handsOver();
+        // A round that misses one beat lasts for two, and must take all that has come in that time.
+        long round = handsOver ? turn + 2 * context.beat().length() : turn;
+        List<Attempt> due = intake.takeTurn(round);
         due.removeIf(attempt -> attempt.is(DONE));
         if (due.size() >= CROWD) {
             due.sort(LEAST_BULKY);
         }
-        boolean handsOver = load.handsOver();
         if (handsOver && due.stream().anyMatch(Drafts::mayHoldRoom)) {
             // No query behind one of these could be drafted.
             List<Attempt> own = due.stream().filter(Drafts::mayHoldRoom).toList();
@@ -177,7 +179,7 @@ public final class PlanningTurns {
         int fewest = handsOver ? Math.max(1, Math.min(due.size(), Drafts.FEWEST)) : Drafts.FEWEST;
         // Other threads hold up nothing else, so they may take longer.
         int threads = load.threadsFor(due.size(), context.beat().length());
-        if (drafts.begin(due, fewest, threads, before + (handsOver ? 2 * turn : turn))) {
+        if (drafts.begin(due, fewest, threads, before + (handsOver ? 2 * round : turn))) {
             drafting = due;
             recoveriesWhenDrafted = waitingRoom.recoveries();
             load.began(handsOver ? context.outbox().stopwatch() - before : 0);
