@@ -117,6 +117,8 @@ class PlannerThreadsTest {
         assertThat(cell.leader.beat()).isEqualTo(4 * Timeline.MILLISECOND);
         cell.runUntil(5);
         assertThat(cell.leader.beat()).isZero();
-        assertThat(cell.results.values()).hasSize(8000).allMatch(result -> result.outcome().equals("admit"));
+        assertThat(cell.results.values())
+                .hasSize(8000)
+                .allMatch(result -> result.outcome().equals("admit"));
     }
 }

@@ -33,7 +33,7 @@ final class FillingPrices implements Pricing {
     private final Estate estate;
     private final StandInCell cell;
     private final SplittableRandom dice;
-    private final Map<List<Input>, Verdict> sharedPlans = new IdentityHashMap<>();
+    private final IdentityHashMap<List<Input>, Verdict> sharedPlans = new IdentityHashMap<>();
 
     FillingPrices(Estate estate, int index, StandInCell cell) {
         this.estate = estate;

@@ -91,7 +91,7 @@ final class Lockstep {
     private long horizon(int cell, long end) {
         long horizon = Math.min(end, clocks[cell] + LONGEST_RUN);
         for (int other = 0; other < clocks.length; other++) {
-            horizon = other == cell ? horizon : Math.min(horizon, clocks[other] + world.delay(other, cell));
+            horizon = other == cell ? horizon : Math.min(horizon, clocks[other] + world.delay(cell, other));
         }
         return horizon;
     }

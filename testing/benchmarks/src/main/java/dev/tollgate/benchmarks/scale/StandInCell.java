@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -78,7 +79,8 @@ final class StandInCell implements Outbox, Tracer {
     }
 
     void open() {
-        Applied opening = ledger.apply(Batch.opening(++epoch, StandInSettings.dateMs(agenda.now)));
+        Applied opening =
+                Objects.requireNonNull(ledger.apply(Batch.opening(++epoch, StandInSettings.dateMs(agenda.now))));
         long before = TurnClock.cpuNanos();
         leader = new Leader(
                 opening,
@@ -135,7 +137,7 @@ final class StandInCell implements Outbox, Tracer {
     /** Returns the time before which it will send nothing more. */
     long runTo(long end) {
         agenda.takeMail();
-        for (long next; Math.min(next = agenda.next(), turnAt) < end; ) {
+        for (long next = agenda.next(); Math.min(next, turnAt) < end; next = agenda.next()) {
             agenda.now = Math.max(agenda.now, Math.min(next, turnAt));
             if (next <= turnAt) {
                 agenda.runNext();
@@ -208,7 +210,7 @@ final class StandInCell implements Outbox, Tracer {
             return;
         }
         long before = TurnClock.cpuNanos();
-        applied.add(ledger.apply(batch));
+        applied.add(Objects.requireNonNull(ledger.apply(batch)));
         tally.ledgerNanos += TurnClock.cpuNanos() - before;
         wake();
         if (agenda.now >= settings.from) {

@@ -8,7 +8,6 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
-import dev.tollgate.model.QueryId;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
@@ -124,7 +123,7 @@ final class StandInEstate {
     }
 
     int home(Query query) {
-        return estate.cellOfSite(estate.siteIndex(QueryId.siteOf(query.id())));
+        return estate.homeOf(query.id());
     }
 
     boolean isUp(int site, long now) {

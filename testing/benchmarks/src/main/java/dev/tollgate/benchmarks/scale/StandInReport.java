@@ -43,7 +43,7 @@ final class StandInReport {
     void print() {
         line("%nLeader's thread       busiest: ms/s  us/decision | quietest: ms/s | mean: ms/s  us/decision");
         for (Phase phase : Phase.values()) {
-            timeOf(phase.name().toLowerCase(Locale.ROOT).replace("_", ": "), tally -> tally.nanos[phase.ordinal()]);
+            timeOf(phase.name().toLowerCase(Locale.ROOT).replace("_", ": "), tally -> tally.nanos.of(phase));
         }
         timeOf("ALL", tally -> tally.leaderNanos);
         timeOf("(planner threads)", tally -> tally.plannerNanos);
@@ -179,7 +179,7 @@ final class StandInReport {
                 cell.tally.lives.size() / seconds,
                 cell.clients.undecided(),
                 cell.tally.of("plans") / seconds,
-                cell.tally.nanos[Phase.PLANNING.ordinal()] / 1e6 / seconds,
+                cell.tally.nanos.of(Phase.PLANNING) / 1e6 / seconds,
                 cell.tally.plannerNanos / 1e6 / seconds);
     }
 

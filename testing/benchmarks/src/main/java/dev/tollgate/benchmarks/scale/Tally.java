@@ -2,7 +2,6 @@ package dev.tollgate.benchmarks.scale;
 
 import dev.tollgate.admission.Tracer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,8 +48,7 @@ final class Tally {
         }
     }
 
-    /** By phase, of the leader's thread. */
-    final double[] nanos = new double[Tracer.Phase.values().length];
+    final PhaseTimes nanos = new PhaseTimes();
 
     final Map<String, double[]> counts = new HashMap<>();
     final List<Life> lives = new ArrayList<>();
@@ -73,9 +71,7 @@ final class Tally {
     }
 
     void add(Tally other) {
-        for (int phase = 0; phase < nanos.length; phase++) {
-            nanos[phase] += other.nanos[phase];
-        }
+        nanos.addAll(other.nanos, 1);
         other.counts.forEach((what, count) -> count(what, count[0]));
         lives.addAll(other.lives);
         leaderNanos += other.leaderNanos;
@@ -89,7 +85,7 @@ final class Tally {
     }
 
     void clear() {
-        Arrays.fill(nanos, 0);
+        nanos.clear();
         counts.clear();
         lives.clear();
         renewalWaits.clear();

@@ -6,7 +6,6 @@ import dev.tollgate.admission.SideWork;
 import dev.tollgate.admission.Tracer.Phase;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;
 
@@ -22,7 +21,7 @@ final class TurnClock {
     private final Agenda agenda;
     private final Tally tally;
     private final double slow;
-    private final long[] byPhase = new long[Phase.values().length];
+    private final PhaseTimes byPhase = new PhaseTimes();
     private long cpuAtStart;
     private long nanosAtStart;
     private long markedAt;
@@ -45,15 +44,13 @@ final class TurnClock {
         cpuAtStart = cpuNanos();
         nanosAtStart = markedAt = System.nanoTime();
         ownInTurn = 0;
-        Arrays.fill(byPhase, 0);
+        byPhase.clear();
     }
 
     /** Returns how long it took in virtual time. Wall time only divides its CPU, so a collection counts for nothing. */
     long endTurn() {
         double scale = Math.min(1, (double) (cpuNanos() - cpuAtStart) / Math.max(1, markedAt - nanosAtStart));
-        for (int phase = 0; phase < byPhase.length; phase++) {
-            tally.nanos[phase] += scale * byPhase[phase];
-        }
+        tally.nanos.addAll(byPhase, scale);
         tally.leaderNanos += scale * ownInTurn;
         tally.count("turns", 1);
         return agenda.now < STARTED ? 0 : (long) (slow * scale * ownInTurn / 1000);
@@ -72,7 +69,7 @@ final class TurnClock {
     private void charge(Phase phase, long nanos) {
         ownNanos += nanos;
         ownInTurn += nanos;
-        byPhase[phase.ordinal()] += nanos;
+        byPhase.add(phase, (double) nanos);
     }
 
     long stopwatch() {
