@@ -378,6 +378,19 @@ public final class Replica implements AutoCloseable {
         return new IOException("The replica in " + data.root() + " " + what + ": " + root + ". " + cure, fault);
     }
 
+    /** Hands the lead over, if it has it and another replica can take it, and does not seek it again. It may take 3 s. */
+    public void prepareToStop() {
+        try {
+            if (!stopped.isDone()) {
+                consensus.prepareToStop();
+            }
+        } catch (IOException | RuntimeException fault) {
+            LOG.warn("The lead could not be handed over.", fault);
+        } catch (InterruptedException hurried) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
     @Override
     public synchronized void close() {
         leaderThread.close();

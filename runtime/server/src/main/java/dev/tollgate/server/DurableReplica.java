@@ -237,6 +237,11 @@ public final class DurableReplica implements LocalReplica {
     }
 
     @Override
+    public void prepareToStop() {
+        replica.prepareToStop();
+    }
+
+    @Override
     public void close() {
         replica.close();
         usage.close();

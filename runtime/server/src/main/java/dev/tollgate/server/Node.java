@@ -160,6 +160,9 @@ public final class Node implements AutoCloseable {
         front.listen(loops, Address.parse(config.listen().http()), tls);
         stopSteps.push(() -> {
             LOG.info("{} is stopping", config.name());
+            if (replica != null) {
+                replica.prepareToStop();
+            }
             if (siteSpare != null) {
                 siteSpare.tellAll();
                 notes.finish();

@@ -221,6 +221,11 @@ public final class Consensus implements AutoCloseable {
         engine.participant.fitness.leaderKeepsFailing();
     }
 
+    /** See {@link Departure}. */
+    public void prepareToStop() throws IOException, InterruptedException {
+        engine.participant.prepareToStop();
+    }
+
     public @Nullable String leader() {
         RaftPeerId leader = engine.log.division().getInfo().getLeaderId();
         return leader == null || engine.participant.isIdle() ? null : leader.toString();

@@ -141,6 +141,9 @@ public interface LocalReplica extends HistoryReader, AutoCloseable {
     /** Completes when it has stopped: with the cause, unless it was closed. */
     CompletableFuture<Void> stopped();
 
+    /** Hands the lead over, if it can. It blocks for up to 3 s. */
+    default void prepareToStop() {}
+
     @Override
     void close();
 }
