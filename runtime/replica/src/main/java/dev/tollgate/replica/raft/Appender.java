@@ -25,6 +25,7 @@ final class Appender extends GrpcLogAppender {
     Appender(RaftServer.Division server, LeaderState state, FollowerInfo follower) {
         super(server, state, follower);
         machine = (LedgerMachine) server.getStateMachine();
+        outbound().feedWith(this);
     }
 
     @Override

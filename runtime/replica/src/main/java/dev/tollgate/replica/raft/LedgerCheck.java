@@ -3,7 +3,9 @@ package dev.tollgate.replica.raft;
 import dev.tollgate.replica.raft.DigestTrail.Mark;
 import dev.tollgate.replica.raft.Findings.Verdict;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -45,6 +47,7 @@ final class LedgerCheck {
     private final LedgerMachine machine;
     private final StatusPoller poller;
     private final Consensus.Listener listener;
+    private final Map<String, PeerStatus> hurriedAfter = new HashMap<>();
     private Findings findings = new Findings(Verdict.NONE.term(), "");
     private volatile Verdict verdict = Verdict.NONE;
     private volatile @Nullable String servingLeader;
@@ -125,6 +128,8 @@ final class LedgerCheck {
             compareForArchive(members, trail);
         } else if (now.disputed()) {
             trail.doubt();
+        } else {
+            members.others().forEach(this::hurry);
         }
         verdict = now;
         if (!now.equals(before)) {
@@ -137,6 +142,14 @@ final class LedgerCheck {
                 LOG.error("This replica's ledger differs from that of {}, which takes the lead.", now.heir());
             }
             log.transferLeadership(now.heir(), TRANSFER_MS);
+        }
+    }
+
+    /** A follower's ledger can be compared only once it has applied this term's first entry. It is told once for each answer. */
+    private void hurry(String follower) {
+        PeerStatus status = latestStatus(follower);
+        if (status != null && !status.equals(hurriedAfter.put(follower, status))) {
+            log.tellOfCommits(follower);
         }
     }
 
