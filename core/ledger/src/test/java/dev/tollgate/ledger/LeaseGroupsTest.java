@@ -115,6 +115,17 @@ class LeaseGroupsTest {
     }
 
     @Test
+    void aMemberThatIsGivenARunLimitLeavesWithItsTime() {
+        renewed(1, ALL, NONE);
+        Leases leases = new Leases(cells.ledger.snapshot());
+        Leases.Held member = leases.find("a");
+        long deadlineMs = member.deadlineMs();
+        leases.letRunOut(member);
+        assertThat(leases.groups().stored().get(0).gone()).containsExactly("a");
+        assertThat(member.deadlineMs()).isEqualTo(deadlineMs);
+    }
+
+    @Test
     void aRoundReportsOnlyWhatHasChangedAndMovesTheDigest() {
         renewed(1, List.of("a", "b", "c"), NONE);
         long before = cells.ledger.digest();
