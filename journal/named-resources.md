@@ -42,7 +42,8 @@ The aim was half of `cheapest`'s, and `cron` misses it. That was not traced. On 
 
 ## What a plan costs
 
-An estate with no named resources decided 15,792 queries of each of two workloads exactly as before, byte for byte. Its speed was not timed against the old code.
+An estate with no named resources decided 15,792 queries of each of two workloads exactly as before, byte for byte.
+One of those replays took 20.2 to 24.4 s of CPU before, and 20.4 to 22.4 s after, in three alternating runs. That would not show a change of a few percent.
 
 The aim for three resources was 1.3 times a plan with none. `ResourcesTime` measures a thread's CPU time in two ways, here on a busy machine:
 
@@ -71,5 +72,5 @@ Preemptible work was meant to hold resources as spare. It reserves them in full 
 
 ## Real jobs
 
-`testing/memory/duckdb_jobs.py` runs DuckDB on three cells whose sites have 1.0 GB, through a crowd, a preemption and a cell's loss. In one run no site held more than 0.82 GB, and the audit passed.
+`testing/memory/duckdb_jobs.py` runs DuckDB on three cells whose sites have 1.0 GB, through a crowd, a preemption and a cell's loss. In two runs no site held more than 0.82 GB, and the audit passed.
 With `load --execute`, 0 of 112 jobs ran out of memory, and 42 of 152 with `--let-all-in`.
