@@ -8,6 +8,9 @@ import java.util.BitSet;
  */
 final class Subgraph {
     private static final int NEIGHBOURS = 6;
+    /** A copy with fewer, such as one that hangs on a hub, gets those of its neighbours too. */
+    private static final int FEWEST_NEIGHBOURS = 4;
+    private static final int JOIN = 0;
     /** Of the sites to which work is confined. */
     private static final int NEAREST_ALLOWED = 4;
 
@@ -56,6 +59,8 @@ final class Subgraph {
                 if (member.input() != lead.input()) {
                     for (int goal : lead.copies()) {
                         addRoutes(copy, goal, priced);
+                        if ((JOIN & 1) > 0) for (int link : network.linksFrom[copy]) priced.towardSites.get(goal).addRoute(network.to[link], scope);
+                        if ((JOIN & 2) > 0) priced.towardSites.get(copy).addRoute(goal, scope);
                     }
                 }
             }
@@ -68,16 +73,21 @@ final class Subgraph {
 
     /** Those by way of which cores are cheapest. */
     private void addNeighbours(int copy, Commodity input, RouteTree towardCores, PricedRoutes priced) {
-        BitSet allowed = input.allowed();
         candidates.clear();
-        for (int link : network.linksFrom[copy]) {
-            int next = network.to[link];
-            if (allowed == null || allowed.get(next)) {
-                candidates.offer(next, priced.lengths[link] + towardCores.distances()[next], link);
-            }
-        }
-        for (int site; candidates.settledCount() < NEIGHBOURS && (site = candidates.settleNext()) != Frontier.END; ) {
+        candidates.offer(copy, towardCores.distances()[copy], Frontier.END);
+        boolean hasFew = network.linksFrom[copy].length < FEWEST_NEIGHBOURS;
+        BitSet allowed = input.allowed();
+        for (int site; candidates.settledCount() <= NEIGHBOURS && (site = candidates.settleNext()) != Frontier.END; ) {
             scope.add(site);
+            if (site == copy || hasFew) {
+                double wayThere = candidates.distance[site] - towardCores.distances()[site];
+                for (int link : network.linksFrom[site]) {
+                    int next = network.to[link];
+                    if (allowed == null || allowed.get(next)) {
+                        candidates.offer(next, wayThere + priced.lengths[link] + towardCores.distances()[next], link);
+                    }
+                }
+            }
         }
     }
 
