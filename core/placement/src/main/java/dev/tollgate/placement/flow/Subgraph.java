@@ -7,10 +7,9 @@ import java.util.BitSet;
  * copies to the result's site, to cheap cores, and to the inputs that they are joined with.
  */
 final class Subgraph {
-    private static final int NEIGHBOURS = 6;
+    private static final int NEIGHBOURS = 24;
     /** A copy with fewer, such as one that hangs on a hub, gets those of its neighbours too. */
     private static final int FEWEST_NEIGHBOURS = 4;
-    private static final int JOIN = 0;
     /** Of the sites to which work is confined. */
     private static final int NEAREST_ALLOWED = 4;
 
@@ -59,8 +58,6 @@ final class Subgraph {
                 if (member.input() != lead.input()) {
                     for (int goal : lead.copies()) {
                         addRoutes(copy, goal, priced);
-                        if ((JOIN & 1) > 0) for (int link : network.linksFrom[copy]) priced.towardSites.get(goal).addRoute(network.to[link], scope);
-                        if ((JOIN & 2) > 0) priced.towardSites.get(copy).addRoute(goal, scope);
                     }
                 }
             }
