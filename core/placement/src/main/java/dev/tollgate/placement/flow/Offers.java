@@ -15,11 +15,6 @@ final class Offers {
     /** Of the cost: a search stops within half of this for its routes, and again for its sites. */
     private static final double GAP = 0.1;
 
-    // A query that pays this share of its value in rent on routes of so many links looks further, for such a saving.
-    private static final double DEAR_ROUTE = 0.25;
-    private static final int LONG_ROUTE = 3;
-    private static final double WORTH_SAVING = 0.15;
-
     /**
      * @param demand with the cap on its bill under which the flow was found
      * @param ideal the flow for an idle estate, or the flow itself if that was not worth finding
@@ -58,11 +53,8 @@ final class Offers {
     Found best(FlowDemand demand, Scope near, Scope whole) {
         SolverOutcome nearby = solver.solveWithin(near, demand, room, present);
         Offer offer = offer(demand, nearby, near, near);
-        if (near.isWhole()) {
+        if (near.isWhole() || (offer != null && offer.withinLimits && offer.excess <= value)) {
             return new Found(offer, nearby);
-        }
-        if (offer != null && offer.withinLimits && offer.excess <= value) {
-            return new Found(hasDearRoute(offer.flow) ? improved(offer, demand, nearby, near) : offer, nearby);
         }
         if (offer == null) {
             return nearby.impossible() ? new Found(null, nearby) : elsewhere(demand, nearby.nearest(), near, whole);
@@ -72,24 +64,6 @@ final class Offers {
                         ? cheaperThan(offer, demand, nearby, near, whole)
                         : offer(demand, nearby, near, whole),
                 nearby);
-    }
-
-    /** A long route has many rivals, and the subgraph has only two of them. */
-    private boolean hasDearRoute(Flow flow) {
-        double rent = 0;
-        for (Flow.Part part : flow.parts()) {
-            Column column = part.column();
-            for (int hop = 0; column.routeLinks >= LONG_ROUTE && hop < column.routeLinks; hop++) {
-                rent += present.cost(column.resources[hop], part.share() * column.amounts[hop]);
-            }
-        }
-        return rent > DEAR_ROUTE * value;
-    }
-
-    private Offer improved(Offer offer, FlowDemand demand, SolverOutcome nearby, Scope near) {
-        SolverOutcome wider = solver.widen(nearby.nearest(), (1 - WORTH_SAVING) * offer.flow.cost(), demand, room, present);
-        Offer other = offer(demand, wider, near, near);
-        return other != null && other.withinLimits && other.excess <= value && other.flow.cost() < offer.flow.cost() ? other : offer;
     }
 
     /** Nothing fits in the subgraph. */

@@ -81,7 +81,10 @@ final class Subgraph {
                 for (int link : network.linksFrom[site]) {
                     int next = network.to[link];
                     if (allowed == null || allowed.get(next)) {
-                        candidates.offer(next, wayThere + priced.lengths[link] + towardCores.distances()[next], link);
+                        candidates.offer(
+                                next,
+                                wayThere + priced.lengths[link] + towardCores.distances()[next],
+                                link);
                     }
                 }
             }
