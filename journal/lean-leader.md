@@ -87,6 +87,8 @@ On real machines a leader's thread waited for a core a third of the time, and Ra
 | A beat in proportion to the measured time to secure a booking | Not built. Load lengthens that time, and the beat would then lengthen it further. |
 | **A tenth of the quickest round trip that the bookings' proofs have had, up to 4 ms, from two bookings a beat** | Chosen. It costs 8 ms at the median and 10 at the p99. |
 
+On real processes, one cell with an emulated WAN decided 945 a second and passed its audit. Its four cores were overloaded, so that run shows no gain.
+
 At first a round took only 5 ms worth of queries, and lasted two beats if it missed one. That capped a cell at about 23,000 a second, with a third of its thread idle, so five cells failed at 400,000.
 
 ### A dead site
@@ -107,3 +109,35 @@ The second run also took up running queries at a quarter of the pace. Most of wh
 - **That lost races for loans needed a cure in the pipeline.** They were three quarters of the slowest hundredth. A steep price on the last of a resource ended them.
 - **That one cell in 24 was overloaded.** A collection inside a turn put the modelled planners' end off by seconds. A cell's p99 also left out the queries that were still open, which hid it.
 
+## Everything together
+
+This is the code with all of the work on the leader, route search, loans, probes and renewals. The busiest cell gets 6.4% of the queries.
+
+| the busiest leader's thread, ms a second | before, to keep up with 100,000 | 100,000 | 200,000 |
+| --- | --- | --- | --- |
+| taking requests | 35 | 32 | 58 |
+| planning | 524 | 0 | 0 |
+| booking | 158 | 86 | 135 |
+| proposing | 11 | 9 | 17 |
+| applying | 209 | 44 | 76 |
+| renewals and completions | 17 | 5 | 8 |
+| loans | 286 | 37 | 46 |
+| gossip | 216 | 29 | 30 |
+| probes and ticks | 54 | 42 | 47 |
+| **all** | **1,508** | **283** | **416** |
+| the quietest leader's | 941 | 200 | 205 |
+| planner threads | 973 | 348 | 598 |
+| the ledger's thread | 150 | 118 | 215 |
+| worst cell's p99, ms | | 250 | 254 |
+
+At 400,000 a second, with 9 million leases, the busiest thread took 671 ms and the worst p99 was 262 ms. No higher rate was tried.
+
+At 100,000, refused value fell from 7.1% to 5.6%, but **the bill rose by 15%**. That is against the build with only the first table's changes, since the unchanged one could not keep up.
+The rise came with the shared routes and the price on a resource's last hundredth. The window is only 3 s, after 2 s of traffic, so the prices have not settled.
+
+## What stands in the way
+
+Taking a request and booking it cost 118 ms a second at 100,000, or 18 µs a decision, where the aim was 60 ms. The profile is flat, and most samples look like first reads of memory: a query has about ten claims,
+and each touches a resource's state, its watch for probes, its price and its list of running queries. No counter of cache misses was read. The next step would keep those by index in shared arrays, in place of four objects.
+
+The ledger still looks each claim up by name, which is a fifth of its thread. The log holds names, so that needs a new record.
