@@ -20,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -73,13 +75,18 @@ class OverloadTest {
 
     @Test
     void renewalsGetThroughAFloodOfQueries() throws Exception {
-        for (int batch = 0; batch < 5; batch++) {
-            String submits = ops(IntStream.range(0, 10_000).mapToObj(number -> patient(op("submit", number + "@fra"))));
+        // On a slow machine some are throttled before the leader can say that they wait, and others take their places.
+        for (int sent = 0; leader.held.size() < 50_000; ) {
+            int from = sent;
+            int to = from + Math.min(5000, 50_000 - leader.held.size());
+            String submits = ops(IntStream.range(from, to).mapToObj(number -> patient(op("submit", number + "@fra"))));
             var unused = agent.client().sendAsync(batch(agent, submits), BodyHandlers.discarding());
+            await(() -> leader.held.size() + throttled() == to);
+            sent = to;
         }
-        await(() -> leader.held.size() >= 50_000);
-        assertThat(agent.put("/v1/queries/more@fra", patient(query(""))).status())
-                .isEqualTo(429);
+        var refusal = agent.put("/v1/queries/more@fra", patient(query("")));
+        assertThat(refusal.status()).isEqualTo(429);
+        assertThat(refusal.text()).contains("its share of such operations");
         assertThat(agent.post("/v1/queries/old@fra/renew", "").status()).isEqualTo(200);
         assertThat(agent.batch(patient(op("submit", "more@fra")), op("renew", "old@fra"), op("complete", "old@fra"))
                         .statuses())
@@ -226,7 +233,14 @@ class OverloadTest {
         assertThat(agent.get("/v1/events?cell=eu&timeout_s=50").text().length()).isBetween(4_000_000, 4 << 20);
     }
 
-    /** Those that do not wait are throttled after a second with no answer, so how many get in would depend on the machine's speed. */
+    private long throttled() {
+        Matcher count = Pattern.compile("reason=\"cell_behind\"} (\\S+)")
+                .matcher(agent.get("/metrics").text());
+        assertThat(count.find()).isTrue();
+        return (long) Double.parseDouble(count.group(1));
+    }
+
+    /** Those that do not wait are throttled after a second with no answer. */
     private static String patient(String submit) {
         return submit.replace("60,", "60, \"max_wait_s\": 600,");
     }
