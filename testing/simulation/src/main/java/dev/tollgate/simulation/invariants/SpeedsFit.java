@@ -115,10 +115,10 @@ public final class SpeedsFit implements Invariant {
                                 && stamp.precedes(one.report));
     }
 
-    /** A draining site takes no new work, but has the cores that its topology gives it, even if they were added with the drain. */
+    /** A draining or retired site takes no new work, but has the cores that its topology gives it, even if they came with that change. */
     private static long capacityIn(Estate estate, String resource) {
         return estate.topology().sites().stream()
-                .filter(site -> site.name().equals(resource) && site.state() == Site.State.DRAINING)
+                .filter(site -> site.name().equals(resource) && site.state() != Site.State.ACTIVE)
                 .mapToLong(site -> 1000L * site.servers() * site.coresPerServer())
                 .findFirst()
                 .orElse(estate.resource(estate.resourceIndex(resource)).capacity());
