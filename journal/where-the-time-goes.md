@@ -2,6 +2,159 @@
 
 ## The question for real machines
 
-The stand-in leaves out Raft, HTTP, TLS, collectors and compilers, and the last run on real machines did not measure the phases of a wait.
+The stand-in leaves out Raft, HTTP, TLS, collectors and compilers, and [the last run](three-hundred-sites.md) on real machines did not measure the phases of a wait.
 With all of those in, at 100,000 decisions a second: where does a query's wait go, what do the machines do meanwhile, and why are the last ones last?
-One machine cannot say, since the estate has 420 processes and keeps about 350 cores busy.
+One machine cannot say, since the estate has 420 processes and keeps over 300 cores busy.
+
+## The table
+
+Each column is **one run**. A and B had the same seed and the same sizes of machine, but not the same machines.
+
+| | A: before | B: after | C: after, a site lost | the limit |
+| --- | --- | --- | --- | --- |
+| offered a second | 100,000 | 100,000 | 70,000 | |
+| **decided a second** | 37,608 | **98,215** | 69,993 | all |
+| queries with no decision, warm-up included | 56% | 0.17% | none | none |
+| most reservations | 1.3 million | 3.0 million | 1.9 million | |
+| leases lost; violations in the audits | 0; 0 | 0; 0 | 0; 0 | |
+| typical wait, ms: the median cell, 90% of cells, the last | 8,149; 18,416; 18,776 | 203; 443; 2,000 | 149; 251; 321 | 12 |
+| slowest 1%, ms: the same | 22,454; 27,558; 31,703 | 562; 10,600; 20,103 | 392; 858; 11,059 | 194 |
+| cells with a p99 under 500 ms | 0 of 24 | 9 | 16 | 24 |
+| busy cores of the servers' 900, with the kernel and tunnels | 327 | 316 | | 5 |
+| CPU for a decision, ms | 8.7 | 3.2 | | 0.05 |
+| from the loss to normal waits | | | 14 s | 1.1 s |
+
+**The target is missed:** B nearly holds the rate, but 15 cells pass the p99, and the loss takes 14 s where 4 are the aim.
+
+**The limits** are arithmetic. A round trip within a zone took about 3 ms. The typical query stays in its zone, and needs four: to the agent, to the leader, its probe and its commit.
+The slowest use a link between two other zones, whose probe goes round the triangle in (80 + 140 + 150) / 2 = 185 ms, and has the other three.
+The CPU is an estimate for tight code with 500 decisions to a commit, on five replicas, with no TLS or tunnels. The failover's is the election's timeout.
+So B's typical wait is 17 times its limit, its median cell's p99 2.9 times, and its CPU about 60 times.
+
+## Method
+
+A is 4964fb3b with the metric of phases. B and C are c6afc84e, which has [the lean leader](lean-leader.md), shared routes, dead bands, probe tours, groups of leases and the lease path.
+Each of those has its gain by itself in its own entry, from the stand-in.
+
+There were 324 virtual machines in three zones, with round trips of 80, 140 and 150 ms between zones, and TLS everywhere. Their traffic goes through tunnels that use their own cores,
+and their hosts take away up to half of their time, which shows below as "stolen".
+
+| machines | cores each | ran |
+| --- | --- | --- |
+| 120 | 6 | a replica and its site's one agent |
+| 180 | 1 | a site's one agent |
+| 24 | 5 | one cell's load, sent to the agents beside its four followers |
+
+```sh
+testing/benchmarks/run scale.EstateFile > topology.json
+bin/tollgate configure --topology topology.json --hosts hosts.json --out kit \
+  $(python3 testing/benchmarks/machines/hosts.py topology.json hosts.json --large "${LARGE[@]}" --small "${SMALL[@]}")
+bin/tollgate bench batch --url "$URLS" --ca kit/authority.pem --token-file kit/operator.token --share "$I/24" --start-at "$TIME" \
+  --listed-tenants --shape day --wan on --seed 9201 --rate 100000 --warm-up 35 --seconds 40 --patience 20 --report "share-$I.json"
+```
+
+Every machine ran `machines/sample.py` over the timed part, and `machines/table.py` made the tables. async-profiler ran in all replicas for 10 of the 40 s.
+C followed B on the same processes, with seed 9202, 20 s of warm-up and 35 timed. A client gives up after about 20 s, which caps the waits.
+The audits did not test the fourth promise, since `bench` lists no outages, nor compare the two sides of a loan.
+
+Replicas had the systemd unit's options, and a heap of 8 to 14 GB. **In A I also fixed the young generation at 3 GB,** which defeats the collector's pause target, so A's pauses are partly my doing.
+
+## The phases of a query, in B
+
+Queries are banded by their whole time at the leader. The agent and the way to the leader add 10 to 30 ms to the mean. "Planning" is mostly queueing: a plan takes about 50 µs.
+
+| at the leader, up to s | % of decisions | planning, ms | securing, ms | waiting, ms | committing, ms |
+| --- | --- | --- | --- | --- | --- |
+| 0.01 | 0.00 | 0 | 0 | 0 | 9 |
+| 0.025 | 0.16 | 5 | 0 | 0 | 15 |
+| 0.05 | 1.24 | 8 | 18 | 0 | 16 |
+| 0.1 | 17.27 | 10 | 53 | 0 | 18 |
+| 0.15 | 20.10 | 18 | 77 | 0 | 28 |
+| 0.2 | 13.35 | 30 | 103 | 0 | 41 |
+| 0.3 | 26.75 | 31 | 175 | 0 | 41 |
+| 0.4 | 9.71 | 62 | 204 | 0 | 75 |
+| 0.5 | 3.77 | 104 | 220 | 0 | 119 |
+| 1.0 | 5.31 | 198 | 281 | 0 | 206 |
+| 2.5 | 2.14 | 506 | 413 | 0 | 489 |
+| 10.0 | 0.19 | 3,074 | 415 | 1 | 520 |
+| +Inf | 0.01 | 12,058 | 196 | 0 | 331 |
+
+- **The typical query** spends two thirds of its time securing. For a query within its zone that is 50 to 100 ms, for a probe that needs 3: rounds of probes are up to 50 ms apart, and a tour then visits up to 24 sites in turn.
+- **The slowest 1%** queue for planning and for the log, at leaders that get no core.
+
+In A, a quarter of the decided queries waited over a second for planning, and securing and committing took what they take in B.
+
+## What the machines did, in B
+
+| % of a machine: mean | cores | computing | kernel and network | stolen | disk wait | idle | busiest's idle | MB/s sent | MB/s written |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 24 leaders | 6 | 32 | 23 | 14 | 1 | 29 | 10 | 11.9 | 5.0 |
+| 96 followers | 6 | 16 | 13 | 9 | 1 | 61 | 18 | 3.0 | 5.1 |
+| 180 agents | 1 | 14 | 24 | 6 | 0 | 56 | 14 | 0.6 | 0.3 |
+| 24 loads | 5 | 26 | 14 | 10 | 0 | 50 | 26 | 4.0 | 1.3 |
+
+| ms of CPU a second: mean, most | leaders | followers | agents | loads |
+| --- | --- | --- | --- | --- |
+| leader | 299, 381 | 1, 2 |  |  |
+| planners | 278, 411 |  |  |  |
+| compilers | 105, 126 | 91, 146 |  |  |
+| collector | 280, 447 | 98, 196 |  |  |
+| HTTP and mesh | 457, 552 | 47, 69 |  |  |
+| Raft, applying and history | 756, 888 | 512, 804 |  |  |
+| the agent's process | 222, 279 | 478, 742 | 139, 247 |  |
+| the load's process |  |  |  | 1,736, 2,688 |
+
+No disk or link was near its limit. A leader sent 8,900 packets a second, against 12,900 in A, and about 0.9 of a core went to the kernel and the tunnel outside the nodes' processes.
+In A the leader's thread took 558 ms a second for 38% of the decisions, and the mesh 708.
+
+## Why the last ones were last
+
+The slowest and the quickest cells of B:
+
+| cell | decided a second | p50, ms | p99, ms | leader's thread, % running | % waiting for a core | machine, % idle | % stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| r5 | 5,902 | 2,000 | 20,103 | 32 | 39 | 13 | 42 |
+| r0 | 3,538 | 1,364 | 19,775 | 29 | 41 | 10 | 52 |
+| r7 | 5,920 | 443 | 10,600 | 35 | 38 | 17 | 28 |
+| r11 | 4,660 | 308 | 1,508 | 35 | 30 | 21 | 19 |
+| r6 | 6,416 | 319 | 942 | 37 | 34 | 21 | 17 |
+| r8 | 6,060 | 302 | 919 | 38 | 33 | 22 | 13 |
+| r16 | 2,192 | 115 | 390 | 22 | 7 | 43 | 8 |
+| r13 | 3,345 | 163 | 389 | 20 | 3 | 53 | 1 |
+
+**Slower machines, with much to do.** The three cells that fell behind have the three leaders whose hosts stole most, and all 12,660 queries with no decision were in two of them.
+In C the hosts treated r5 and r0 better, and their p99s were 455 and 362 ms. No leader's thread ran for more than 38% of the time, but the slow ones waited for a core as long again.
+
+**In C, a fault.** The machine of r6's leader, which was all of its site, was destroyed at about 4,500 decisions a second.
+
+| s after the loss | |
+| --- | --- |
+| 1.1 | An election begins. |
+| 2.2 | The winner leads. |
+| 3 to 8 | It decides about 2,300 a second, and falls further behind. |
+| 8 to 14 | It decides about 9,000 a second, and clears the backlog. |
+
+That its code was cold until then is my reading: its compilers took 398 ms a second over the timed part, and other leaders' about 70. No lease was lost, where the last run lost 15,994.
+The cell refused 24,759 queries as `unreachable`. I did not check that each of them needed the lost site.
+
+## Changes that came of A
+
+| change | before | after |
+| --- | --- | --- |
+| `Sightings` hashed the names of all 22,000 resources for each line that it wrote. | 94 ms a second at each agent that takes queries | 8 |
+| A receipt leaves with the next frame, or alone after 100 ms and not 50. | 46 ms a second at a leader for lone receipts | 25, with the probe tours, and not timed without them |
+| Probe tours, and a leader that works in beats | | See their entries. Both came of A's count of packets and wake-ups. |
+
+## Wrong guesses
+
+- **That the stand-in's 400,000 a second would leave the machines at ease.** The leader's thread is now only an eighth of what a leader's machine does.
+- **That promoting survivors at once would shorten the pauses.** Every second cell had `-XX:MaxTenuringThreshold=1` in B. Its leaders' median pause was 52 ms against 60, and the 90th percentile 89 against 90. It is not a default.
+- **That a run with no fault has no `unreachable`.** B had about 70 in 7.5 million. A late loan gives that reason too, and the reports do not keep the messages.
+
+## What stands in the way
+
+1. **A leader stays on a starved machine.** It has four followers that are 61% idle, and nothing moves the lead while it still makes progress.
+2. **Raft, applying and the history** take 756 ms a second at a leader and 512 at a follower, or 0.7 ms of CPU for a decision. With half as many decisions, followers took 401, so much of it is a cost for each commit.
+3. **Probes.** Their pace sets the typical wait, and their packets keep the 180 lone agents' machines 38% busy: 68 cores, a fifth of the whole.
+4. **The collector** stops a leader for about 55 ms nearly once a second.
+5. **A new leader is slow for 6 s.**
