@@ -34,13 +34,17 @@ final class Bill {
 
     double plannedUsd() {
         return admissions.stream()
-                .mapToDouble(admission -> admission.at("/decision/placement/usd").asDouble())
+                .mapToDouble(
+                        admission -> admission.at("/decision/placement/usd").asDouble())
                 .sum();
     }
 
     /** With what relays have claimed. */
     double usd() {
-        return plannedUsd() + claims.stream().mapToDouble(claim -> claim.get("usd").asDouble()).sum();
+        return plannedUsd()
+                + claims.stream()
+                        .mapToDouble(claim -> claim.get("usd").asDouble())
+                        .sum();
     }
 
     boolean isSettled() {

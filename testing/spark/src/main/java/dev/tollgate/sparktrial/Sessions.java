@@ -106,8 +106,8 @@ record Sessions(Trial trial) {
         Map<String, String> settings = trial.estate.settings(trial.spark::host);
         settings.putAll(more);
         settings.put("spark.master", "local");
-        try (Analyst analyst = new Analyst(
-                new DriverProcess(trial.processes, name, Lake.readOnly(trial.lake.copied()), "127.0.0.1", settings, Driver.class))) {
+        try (Analyst analyst = new Analyst(new DriverProcess(
+                trial.processes, name, Lake.readOnly(trial.lake.copied()), "127.0.0.1", settings, Driver.class))) {
             boolean ended = analyst.send(name, Driver.EXECUTORS)
                     .handle((reply, fault) -> fault != null)
                     .join();

@@ -132,12 +132,14 @@ record Stages(Trial trial, Analyst analyst) {
 
     /** Several stages read through relays, and maxUsd leaves room for half of their margins. */
     private void marginsFitMaxUsd() throws Exception {
-        String sql = "SELECT count(DISTINCT checksum)" + AT_SIN + " AND checksum <= (SELECT max(checksum)" + AT_SIN + ")";
+        String sql =
+                "SELECT count(DISTINCT checksum)" + AT_SIN + " AND checksum <= (SELECT max(checksum)" + AT_SIN + ")";
         checkResult(analyst.send("its sizes are learned", sql).join(), sql);
         Bill free = checkResult(analyst.send("with no maxUsd", sql).join(), sql);
         double maxUsd = (free.plannedUsd() + free.usd()) / 2;
         analyst.rows("SET spark.tollgate.maxUsd = " + String.format(Locale.ROOT, "%.9f", maxUsd));
-        Bill capped = checkResult(analyst.send("margins count toward maxUsd", sql).join(), sql);
+        Bill capped =
+                checkResult(analyst.send("margins count toward maxUsd", sql).join(), sql);
         analyst.rows("RESET spark.tollgate.maxUsd");
         System.out.printf(
                 "   planned $%.6f, billed $%.6f of $%.6f, and $%.6f with no cap%n",
