@@ -40,7 +40,8 @@ final class NodeCommand implements Callable<Integer> {
         // The gRPC inside Ratis logs through the JDK, and chatters as it starts.
         Logger.getLogger("").setLevel(Level.WARNING);
         FatalErrors.exitOnAny();
-        NodeConfig.Role role = ConfigFile.read(config).role();
+        NodeConfig configured = ConfigFile.read(config);
+        NodeConfig.Role role = configured.role();
         if (role == NodeConfig.Role.WORKER) {
             Worker worker = Worker.start(config);
             return runUntil(worker.failure(), worker::close);
@@ -52,7 +53,7 @@ final class NodeCommand implements Callable<Integer> {
         Policy chosen = Policies.named(policy);
         // On a single core, it would only hold up the start.
         if (!noRehearsal && Runtime.getRuntime().availableProcessors() > 1) {
-            JitWarmup.start(role, chosen);
+            JitWarmup.start(configured, chosen);
         }
         Node node = Node.start(
                 config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")));
