@@ -30,8 +30,22 @@ final class Overloads {
     private static final int FLOOD_S = 20;
     private static final double FLOODS_WAIT_S = 10;
     private static final int HOLDERS = 300;
+    private static final int HOLDERS_AT_A_LOSS = 10_000;
     private static final double HOLDERS_LEASE_S = 10;
     private static final List<String> SITES = NineSites.sitesOf("eu");
+
+    /** How a busy leader goes. */
+    enum Loss {
+        KILL("the leader's loss"),
+        SITE("the site's loss"),
+        STOP("the leader's stop");
+
+        final String description;
+
+        Loss(String description) {
+            this.description = description;
+        }
+    }
 
     private Overloads() {}
 
@@ -72,14 +86,7 @@ final class Overloads {
             warmUpAndConfine(stage, surge);
             double peak = peakUnderPressure(surge);
             stage.verdict.require(peak > 0, "the peak is %,.0f decisions a second".formatted(peak));
-            List<Reservation> holders =
-                    IntStream.range(0, HOLDERS)
-                            .mapToObj(number -> surge.hold(number, HOLDERS_LEASE_S))
-                            .toList()
-                            .stream()
-                            .map(BlockingClient::await)
-                            .toList();
-            requireRunning(stage, holders, "were admitted");
+            List<Reservation> holders = hold(stage, surge, HOLDERS);
 
             long beganUs = surge.offer(peak / 2, CALM_S);
             surge.allowToWait(FLOODS_WAIT_S);
@@ -107,6 +114,15 @@ final class Overloads {
         return Math.max(busy, Surge.rateOf(surge.end(), endedUs - CALM_S * SECOND_US / 2, endedUs));
     }
 
+    private static List<Reservation> hold(Stage stage, Surge surge, int count) {
+        List<Reservation> holders =
+                IntStream.range(0, count).mapToObj(number -> surge.hold(number, HOLDERS_LEASE_S)).toList().stream()
+                        .map(BlockingClient::await)
+                        .toList();
+        requireRunning(stage, holders, "were admitted");
+        return holders;
+    }
+
     private static void requireRunning(Stage stage, List<Reservation> holders, String what) {
         long running = holders.stream().filter(Reservation::mayRun).count();
         stage.verdict.require(
@@ -126,7 +142,7 @@ final class Overloads {
         confine(stage, 1);
     }
 
-    static void lossNearThePeak(Stage stage, boolean wholeSite) throws IOException, InterruptedException {
+    static void lossNearThePeak(Stage stage, Loss how) throws IOException, InterruptedException {
         Cell cell = stage.estate.cells().get(0);
         Node leader = stage.leader(cell);
         List<String> others =
@@ -136,10 +152,17 @@ final class Overloads {
             surge.findPeak(WARM_UP_S);
             confine(stage, SITES.size());
             double rate = 0.7 * peakOf(stage, surge);
+            List<Reservation> holders = hold(stage, surge, HOLDERS_AT_A_LOSS);
             long lostUs = surge.offer(rate, CALM_S);
-            Fault loss = wholeSite ? stage.saboteur.crash(leader.site()) : stage.saboteur.kill(List.of(leader));
+            Fault loss = switch (how) {
+                case KILL -> stage.saboteur.kill(List.of(leader));
+                case SITE -> stage.saboteur.crash(leader.site());
+                case STOP -> stage.saboteur.stop(leader);
+            };
             surge.offer(rate, WATCHED_S);
-            judge(stage, wholeSite ? "the site's loss" : "the leader's loss", surge.end(), lostUs, lostUs);
+            judge(stage, how.description, surge.end(), lostUs, lostUs);
+            requireRunning(stage, holders, "ran through " + how.description);
+            holders.stream().map(holder -> holder.complete(null)).toList().forEach(BlockingClient::await);
             stage.endure(loss, 0);
         }
     }

@@ -39,6 +39,11 @@ final class Saboteur {
         return inForce("kill " + List.of(names), agentSites(nodes), Outage::ofSite, () -> cluster.restart(names));
     }
 
+    Fault stop(Node replica) throws IOException, InterruptedException {
+        cluster.stop(replica.name());
+        return inForce("stop " + replica.name(), List.of(), Outage::ofSite, () -> cluster.restart(replica.name()));
+    }
+
     Fault pause(List<Node> nodes) throws IOException, InterruptedException {
         String[] names = names(nodes);
         cluster.pause(names);

@@ -193,14 +193,19 @@ public final class Scenarios {
                     Overloads::floodsBesideHolders),
             new Scenario(
                     "busy-leader",
-                    "a leader is killed at 70% of its cell's peak",
+                    "a leader is killed at 70% of its cell's peak, while 10,000 holders renew",
                     Overloads::onOneCell,
-                    stage -> Overloads.lossNearThePeak(stage, false)),
+                    stage -> Overloads.lossNearThePeak(stage, Overloads.Loss.KILL)),
             new Scenario(
                     "busy-site",
                     "likewise, but its whole site loses power",
                     Overloads::onOneCell,
-                    stage -> Overloads.lossNearThePeak(stage, true)),
+                    stage -> Overloads.lossNearThePeak(stage, Overloads.Loss.SITE)),
+            new Scenario(
+                    "busy-stop",
+                    "likewise, but it is told to stop",
+                    Overloads::onOneCell,
+                    stage -> Overloads.lossNearThePeak(stage, Overloads.Loss.STOP)),
             new Scenario(
                     "each-site",
                     "each site is lost in turn, while the others hold short leases",
