@@ -75,6 +75,22 @@ class RoutingTest {
     }
 
     @Test
+    void aStoppingLeaderHandsOverWhileItsNodeStillServes() throws Exception {
+        first.holds = request -> true;
+        nodes.start(first, "first");
+        CompletableFuture<Reply> reply = new Calls(nodes.url("first")).send("GET", READ, "");
+        ScriptedReplica.Held held = first.held.take();
+        first.onPrepareToStop = () -> {
+            first.leader = "second";
+            second.leader = "second";
+            held.reply().accept(new Answer.Unavailable("Deposed."));
+            reply.join();
+        };
+        nodes.stop("first");
+        assertThat(reply.get().at("/id")).isEqualTo("second");
+    }
+
+    @Test
     void aSilentLeaderIsLeftBehind() throws Exception {
         int port = Address.parse(nodes.peer("first").mesh()).port();
         try (ServerSocket paused = new ServerSocket(port, 50, InetAddress.getLoopbackAddress())) {

@@ -48,6 +48,7 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
     /** Null leaves a request to the usual script. */
     volatile Function<Request, Answer> answers = request -> null;
 
+    volatile Runnable onPrepareToStop = () -> {};
     volatile Envelope.InForce inForce;
     final BlockingQueue<Position> witnessed = new LinkedBlockingQueue<>();
     volatile ClusterConfig config;
@@ -101,6 +102,11 @@ final class ScriptedReplica implements LocalReplica, Node.ReplicaStarter {
     @Override
     public String leader() {
         return leader;
+    }
+
+    @Override
+    public void prepareToStop() {
+        onPrepareToStop.run();
     }
 
     @Override

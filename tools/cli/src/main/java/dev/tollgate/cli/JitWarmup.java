@@ -30,7 +30,10 @@ final class JitWarmup {
         long startMs = Monotonic.millis();
         if (config.role() == NodeConfig.Role.REPLICA) {
             // The founding topology may be long outgrown, but every site has a node among the peers.
-            Rehearsal.play(policy, (int) config.peers().stream().map(NodeConfig.Peer::site).distinct().count());
+            Rehearsal.play(policy, (int) config.peers().stream()
+                    .map(NodeConfig.Peer::site)
+                    .distinct()
+                    .count());
         }
         for (int round = 0; round < FORMAT_ROUNDS; round++) {
             WarmUp.run();
