@@ -29,9 +29,8 @@ public final class SharedRoutes {
     final LeastTransfers leastTransfers;
 
     private volatile @Nullable PricedRoutes priced;
-    private double pricedAtS = Double.NEGATIVE_INFINITY;
-    private long plans;
-    private long pricings;
+    private final Age sincePriced = new Age();
+    private final Age ofSiteTrees = new Age();
 
     public SharedRoutes(Estate estate) {
         network = new FlowNetwork(estate);
@@ -42,22 +41,35 @@ public final class SharedRoutes {
     }
 
     public void countPlan() {
-        plans++;
+        sincePriced.plans++;
+        ofSiteTrees.plans++;
     }
 
     /** Reprices them if that is due. The costs are those of a usual query that runs for so long. */
     public void advance(AvailableCapacity room, Supplier<Costs> costs, double durationS, double nowS) {
-        if (network.sites >= FEWEST_SITES
-                && (plans >= (long) PLANS_A_SITE * network.sites || nowS - pricedAtS >= OLDEST_S)) {
-            PricedRoutes earlier = pricings++ % SITE_TREES_LAST == 0 ? null : priced;
+        if (network.sites >= FEWEST_SITES && sincePriced.restartIfOver(1, nowS)) {
+            PricedRoutes earlier = ofSiteTrees.restartIfOver(SITE_TREES_LAST, nowS) ? null : priced;
             priced = new PricedRoutes(network, room, costs.get(), durationS, earlier);
-            pricedAtS = nowS;
-            plans = 0;
         }
     }
 
     @Nullable
     PricedRoutes priced() {
         return priced;
+    }
+
+    private final class Age {
+        private double startedAtS = Double.NEGATIVE_INFINITY;
+        private long plans;
+
+        boolean restartIfOver(int lives, double nowS) {
+            boolean over =
+                    plans >= (long) lives * PLANS_A_SITE * network.sites || nowS - startedAtS >= lives * OLDEST_S;
+            if (over) {
+                startedAtS = nowS;
+                plans = 0;
+            }
+            return over;
+        }
     }
 }
