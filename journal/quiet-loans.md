@@ -13,8 +13,8 @@ testing/benchmarks/stand-in slow=0 settle=1 seconds=2
 ```
 
 Times are the thread's CPU, on four cores of a machine that others kept busy. **Unchanged code varied by a third,** so trust the counts. Counts are the busiest cell's, for one second.
-The old build is 1fc514e3, and the two ran alternately, three times each. The new one also has other work on the planner and the leader, which is what raised its bill from 0.0234 to 0.0270 a unit.
-On the old build with only the dead bands, floats, pace and brink added, the bill was 0.0234 and 0.0236.
+The old build is 1fc514e3, and the two ran alternately, three times each. The new one also has other work on the planner and the leader, and its bill is 0.0270 a unit, against 0.0234.
+On the old build with only the dead bands, floats, pace and brink added, the bill was 0.0234 and 0.0236. On the new one it is 0.0266 to 0.0278 without any one of the changes below.
 
 | | old | new |
 | --- | --- | --- |
@@ -59,8 +59,19 @@ The other error, room that is not there, ends by itself: the booking lacks a loa
 Pools, budgets, sites with lost workers, and resources that a waiting query has asked about are always exact. The counters and terms are untouched, so the Spin models are too.
 `GossipHidesNoRoom` checks each message against figures worked out with no band and no kept sum. It found that a site's sum lagged behind its pools' loans.
 
-A refusal for lack of room used to be held for a fixed 0.5 to 0.75 s if another cell held any of it. It now ends when the owner's figures are from after the query's arrival.
-They come with routine gossip, in three legs of up to 100 ms each and the trips. Asking for them would save about 200 ms more, and is not built.
+### The hold before a refusal stays
+
+A refusal for lack of room is held for a fixed 0.5 to 0.75 s if another cell holds any of it. The commit "End a refusal's wait for news when the news is in" ended it once the owner's figures
+were from after the query's arrival. These are means of seven replays on 12 sites: `facebook` and `ctc` with seeds 1 to 3, and `lcg` with seed 1.
+
+| | refused value | p99 wait, ms | median, ms |
+| --- | --- | --- | --- |
+| before all this | 6.160% | 619 | 174 |
+| all this, with the fixed hold (chosen) | 6.164% | 619 | 175 |
+| and the hold ends with the news | 6.219% | 457 | 175 |
+
+With the short hold, all seven refused more than before. The hold is also a short wait for luck, and value comes before the p99, so that commit was reverted.
+At 300 sites, the brink leaves no held refusals. With the fixed hold, the seven bills were within 0.6% of their old ones.
 
 ## The brink
 

@@ -98,21 +98,6 @@ class LateNewsTest {
         assertThat(regions.stage.scheduler.now() - sentAt).isLessThan(Scheduler.micros(0.75));
     }
 
-    /** The news passes from the asker to the holder, the owner and the asker again, and may wait for a sweep at each. */
-    @ParameterizedTest
-    @ValueSource(ints = {NA, AP})
-    void aRefusalIsFinalAsSoonAsTheNewsIsIn(int asker) {
-        Regions regions = new Regions(ThreeContinents.TOPOLOGY.links().stream()
-                .map(link -> new Link(link.a(), link.b(), 10, 0.05, 1))
-                .toList());
-        regions.admit(regions.pinned(EU, "na1", 320));
-        regions.stage.runFor(1);
-        long sentAt = regions.stage.scheduler.now();
-
-        assertThat(regions.reasonFor(regions.pinned(asker, "na1", 1))).isEqualTo(Reasons.NO_CAPACITY);
-        assertThat(regions.stage.scheduler.now() - sentAt).isLessThan(Scheduler.micros(0.35));
-    }
-
     /** Of the site's 320 cores 200 are in use and 100 are guaranteed, so only one of the three may have 20. */
     @Test
     void cellsThatRaceWhileAGuaranteeDrainsGiveAwayNoOther() {
