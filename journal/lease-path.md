@@ -64,10 +64,12 @@ A script sent other floods for 12 to 15 s each, without retries, to such a cell 
 | 50,000, each of a new tenant | 26, and 5,240 | 1.3, and 0.94 |
 | 150,000 renewals of unknown IDs | 18,939 | 0.79 |
 | the same, each of a new owner | 571, and 22,783 | 9.8, and 1.8 |
-| 100,000 cancellations of unknown IDs | 8,633 | 1.9, in a batch that was refused room. Batches of endings now have their own share. |
+| 100,000 cancellations of unknown IDs | 8,633, and 14,890 | 1.9, and 0.59 once batches of endings had their own share of the room |
+| 3,000 submits of 82 inputs each | 658 | 0.78 |
 | 100,000 reads of unknown IDs | 16,992 | 0.47 |
 
 A Java client sent itself 150,000 submits a second for 12 s. The least that was left of a promise of 6 s, renewed at 4, was 1.1 and 2.0 s without its turns, and 2.4 and 3.0 s with them.
+The Python client needed no change, since each call has a connection of its own: it kept 12 leases of 4 s beside 500 threads that submitted.
 The other changes were not measured one by one.
 
 ## Wrong guesses

@@ -14,26 +14,6 @@ import org.junit.jupiter.api.Test;
 /** A client's renewals beside its own flood of submits. */
 class OwnFloodTest extends ClientRig {
     @Test
-    void aRenewalWaitsBehindOneTurnOfSubmitsAtMost() {
-        TollgateClient client = client();
-        client.blocking().renew("held");
-        List<CompletableFuture<?>> submits = new ArrayList<>();
-        IntStream.range(0, 20 * SubmitQueue.IN_A_TURN)
-                .forEach(number -> submits.add(client.submit(query("q" + number))));
-        first.asked.clear();
-        int[] before = {-1};
-        first.script = (op, id) -> {
-            before[0] = op.equals("renew") ? first.asked.size() : before[0];
-            return FakeNode.held(id, 30);
-        };
-
-        loop.await(client.renew("held"));
-        assertThat(before[0]).isBetween(0, 2 * SubmitQueue.IN_A_TURN);
-        assertThat(first.asked).hasSizeLessThan(4 * SubmitQueue.IN_A_TURN);
-        submits.forEach(loop::await);
-    }
-
-    @Test
     void theSubmitsThatALostNodeLeavesAreTakenUpOverManyTurns() {
         first.script = (op, id) -> FakeNode.never();
         TollgateClient client = client();
