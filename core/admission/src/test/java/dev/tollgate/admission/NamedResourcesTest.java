@@ -44,7 +44,10 @@ class NamedResourcesTest {
                             .maxResources(Map.of("gpus", 2.0))
                             .build(),
                     TenantLimit.named("etl").parent("dept").build(),
-                    TenantLimit.named("seven").maxCores(7.0).build()),
+                    TenantLimit.named("seven").maxCores(7.0).build(),
+                    TenantLimit.named("eight").maxCores(8.0).build(),
+                    TenantLimit.named("keeps-one").parent("eight").guaranteedCores(Map.of("c", 1.0)).build(),
+                    TenantLimit.named("has-the-rest").parent("eight").build()),
             null,
             List.of("gpus"));
 
@@ -105,6 +108,14 @@ class NamedResourcesTest {
                         .mapToLong(one -> one)
                         .sum())
                 .isEqualTo(7001);
+    }
+
+    @Test
+    void theyFitWhatAGuaranteeLeavesOfAQuotaToo() {
+        cell.submit(0, anywhere("sixths", Map.of("gpus", 6.0), true).withTenant("has-the-rest"), LONG_S);
+        cell.runUntil(1);
+
+        assertThat(cell.results.get("sixths").outcome()).isEqualTo("admit");
     }
 
     @Test

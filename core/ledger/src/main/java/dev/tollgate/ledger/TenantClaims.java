@@ -1,10 +1,12 @@
 package dev.tollgate.ledger;
 
+import dev.tollgate.model.Amounts;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.KeptCores;
+import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Tenant;
@@ -64,11 +66,15 @@ public final class TenantClaims {
         return claims;
     }
 
-    /** At full speed. */
+    /**
+     * What counts against a quota on cores, at full speed. Parts that hold whole GPUs cannot hold whole millicores too, and
+     * their rounding up does not count.
+     */
     public static long millicores(Query query, Placement placement) {
-        return placement.needs(query).millicores().values().stream()
+        long placed = placement.needs(query).millicores().values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
+        return NamedResources.areAskedBy(query) ? Math.min(placed, Amounts.roundedUp(query.cores() * 1000)) : placed;
     }
 
     /** The log names a tenant's own pool by its site, and an ancestor's by the pool's name. */
