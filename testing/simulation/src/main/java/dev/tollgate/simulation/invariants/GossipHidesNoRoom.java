@@ -2,7 +2,7 @@ package dev.tollgate.simulation.invariants;
 
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.WholeGossip;
-import dev.tollgate.model.Estate;
+import dev.tollgate.model.Resource;
 import dev.tollgate.replay.world.LeaderProcess;
 import java.util.HashMap;
 import java.util.Map;
@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gossip may round the use of a resource down, but never up, so a refusal that rests on it would stand on exact figures.
- * It rounds by little, and not at all where a booking waits for a loan. What an owner has promised, it rounds only up.
+ * It rounds by little, and not at all for a budget, a pool, or where a booking waits for a loan. What an owner has promised,
+ * it rounds only up, and by at most a quarter of the rest.
  */
 public final class GossipHidesNoRoom implements Invariant {
     private record Channel(LeaderProcess from, int to) {}
@@ -41,7 +42,9 @@ public final class GossipHidesNoRoom implements Invariant {
         long[] promised = said.asOwner().promised();
         long[] reallyPromised = exact.asOwner().promised();
         for (int line = 0; promised != null && reallyPromised != null && line < promised.length; line++) {
-            if (promised[line] < reallyPromised[line]) {
+            long excess = promised[line] - reallyPromised[line];
+            if (excess < 0
+                    || (excess > 0 && 4 * excess > resourceOf(leader, leader.cell(), line).capacity() - reallyPromised[line])) {
                 throw wrong(leader, leader.cell(), line, promised, reallyPromised);
             }
         }
@@ -60,16 +63,20 @@ public final class GossipHidesNoRoom implements Invariant {
 
     /** A quota's use is not told at all to a cell that has no use for it, while it is under half. */
     private boolean isClose(LeaderProcess leader, int owner, int line, long told, long exact) {
-        Estate estate = leader.estate();
-        long capacity = estate.resource(estate.ownedBy(owner)[line]).capacity();
-        boolean isUntold =
-                told == 0 && estate.resource(estate.ownedBy(owner)[line]).isTenantQuota();
-        return exact - told <= (capacity - told) / 16 + (isUntold ? capacity / 2 : 0);
+        Resource resource = resourceOf(leader, owner, line);
+        long capacity = resource.capacity();
+        boolean isUntold = told == 0 && resource.isTenantQuota();
+        return !resource.isBudget()
+                && !resource.isPool()
+                && exact - told <= (capacity - told) / 16 + (isUntold ? capacity / 2 : 0);
+    }
+
+    private static Resource resourceOf(LeaderProcess leader, int owner, int line) {
+        return leader.estate().resource(leader.estate().ownedBy(owner)[line]);
     }
 
     private Violation wrong(LeaderProcess leader, int owner, int line, long[] told, long[] exact) {
-        Estate estate = leader.estate();
-        String resource = estate.resource(estate.ownedBy(owner)[line]).name();
+        String resource = resourceOf(leader, owner, line).name();
         return new Violation(
                 this, "cell " + leader.cell() + " tells " + told[line] + " of " + resource + " for " + exact[line]);
     }

@@ -3,7 +3,9 @@ package dev.tollgate.simulation.invariants;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.tollgate.audit.FullSpeed;
 import dev.tollgate.ledger.Applied;
+import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.DateBounds;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.BillingPeriod;
@@ -13,11 +15,13 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.KeptCores;
 import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Promise 3: only a live admission is released, and a cell's books always hold just what its live admissions do, and
@@ -32,6 +36,9 @@ public final class ReleasedOnce implements Invariant {
 
     /** The room is that of the old query, and of those that are still kept for its holder. */
     private record Takeover(Event.Admit admit, Held next, List<Held> room, Estate estate) {}
+
+    /** Events do not say how an admission is divided among {@link KeptCores}, so that is read from its lease, and checked. */
+    private record Undivided(Event.Admit admit, Held held, Estate estate) {}
 
     private record Pools(int site) {}
 
@@ -50,6 +57,7 @@ public final class ReleasedOnce implements Invariant {
     private static final class Books {
         final Map<String, Held> live = new HashMap<>();
 
+        final List<Undivided> undivided = new ArrayList<>();
         final List<Takeover> takeovers = new ArrayList<>();
         final Map<String, Held> ended = new HashMap<>();
         final List<Bill> bills = new ArrayList<>();
@@ -92,6 +100,7 @@ public final class ReleasedOnce implements Invariant {
             }
             books.live.put(admit.id(), held);
             add(books.reserved, held, 1);
+            books.undivided.add(new Undivided(admit, held, estate));
             if (old != null) {
                 List<Held> room = lines.roomOf(requireNonNull(admit.query().replaces())).stream()
                         .map(books.ended::get)
@@ -113,6 +122,8 @@ public final class ReleasedOnce implements Invariant {
     public void committed(int cell, Applied applied) {
         LedgerView view = applied.books();
         Books books = requireNonNull(byCell.get(cell));
+        books.undivided.forEach(admitted -> divide(books, admitted, applied));
+        books.undivided.clear();
         books.takeovers.forEach(takeover -> carryOver(books, takeover));
         books.takeovers.clear();
         books.ended.keySet().removeIf(id -> !lines.isKept(id));
@@ -137,8 +148,9 @@ public final class ReleasedOnce implements Invariant {
         Map<Object, Long> actual = new HashMap<>();
         most.keySet().forEach(key -> actual.put(key, 0L));
         for (int index = 0; index < view.estate().resourceCount(); index++) {
+            // No event says what is paid or refunded of core-hours. CoreHoursAreCharged checks those.
             if (view.reserved(index) != 0
-                    && followsFromEvents(view.estate().resource(index).name())) {
+                    && !CoreHours.isBudget(view.estate().resource(index).name())) {
                 Resource resource = view.estate().resource(index);
                 actual.merge(resource.isPool() ? new Pools(resource.from()) : index, view.reserved(index), Long::sum);
             }
@@ -157,9 +169,54 @@ public final class ReleasedOnce implements Invariant {
         });
     }
 
-    /** No event says what is paid or refunded of core-hours, or drawn from kept cores. Checks of their own cover those. */
-    private static boolean followsFromEvents(String resource) {
-        return !CoreHours.isBudget(resource) && !KeptCores.isKept(resource) && !KeptCores.isRest(resource);
+    private void divide(Books books, Undivided admitted, Applied applied) {
+        Event.Admit admit = admitted.admit;
+        Estate estate = admitted.estate;
+        Claims claims = applied.held().stream()
+                .filter(lease -> lease.id().equals(admit.id()))
+                .findFirst()
+                .orElseThrow(() -> new Violation(this, admit.id() + " was admitted with no lease"))
+                .claims()
+                .afterMoves(estate);
+        Held parts = new Held(new HashMap<>());
+        for (int index : claims.resources()) {
+            String name = estate.resource(index).name();
+            if (KeptCores.isKept(name) || KeptCores.isRest(name)) {
+                parts.amounts.put(index, claims.amountOf(index));
+            }
+        }
+        checkParts(admit, parts, books.ended.get(admit.query().replaces()), estate);
+        admitted.held.amounts.putAll(parts.amounts);
+        add(books.reserved, parts, books.live.containsKey(admit.id()) ? 1 : 0);
+    }
+
+    /** In each divided quota, the parts add up to the query's cores. A shrink only keeps what it had of each. */
+    private void checkParts(Event.Admit admit, Held parts, @Nullable Held old, Estate estate) {
+        long cores = FullSpeed.coreQuota(admit.query(), admit.decision().placement());
+        if (old != null && admit.onlyShrinks()) {
+            Map<Object, Long> before = afterMoves(old, estate);
+            if (parts.amounts.entrySet().stream()
+                    .anyMatch(part -> part.getValue() > Math.min(cores, before.getOrDefault(part.getKey(), 0L)))) {
+                throw new Violation(this, admit.id() + " shrinks, and keeps too much of a divided quota: " + parts);
+            }
+            return;
+        }
+        long kept = 0;
+        for (TenantLimit level : Holdings.levelsOf(admit.query().tenant(), estate.topology())) {
+            int rest = estate.resourceIndex(KeptCores.restOf(level.name()));
+            if (rest != Estate.NONE && !estate.isLifted(rest) && kept + parts.amounts.getOrDefault(rest, 0L) != cores) {
+                throw new Violation(
+                        this, "%s has %d millicores under %s, and holds %s".formatted(admit.id(), cores, level.name(), parts));
+            }
+            kept += parts.amounts.getOrDefault(estate.resourceIndex(KeptCores.keptFor(level.name())), 0L);
+        }
+    }
+
+    private static Map<Object, Long> afterMoves(Held held, Estate estate) {
+        Map<Object, Long> amounts = new HashMap<>();
+        held.amounts.forEach((key, amount) ->
+                amounts.merge(key instanceof Integer index ? (Object) estate.successor(index) : key, amount, Long::sum));
+        return amounts;
     }
 
     /** Of a resource that has moved, a replacement may keep under the closed index what its predecessors held there. */
@@ -180,9 +237,7 @@ public final class ReleasedOnce implements Invariant {
 
     /** A shrink takes no more of a quota or of a site's pools than the old query held, whatever the estate now has. */
     private static void keepOnlyLimitsOf(Held old, Held next, Estate estate) {
-        Map<Object, Long> before = new HashMap<>();
-        old.amounts.forEach((key, amount) ->
-                before.merge(key instanceof Integer index ? (Object) estate.successor(index) : key, amount, Long::sum));
+        Map<Object, Long> before = afterMoves(old, estate);
         next.amounts.keySet().removeIf(Pools.class::isInstance);
         next.amounts.replaceAll((key, amount) -> estate.resource((Integer) key).isTenantQuota()
                 ? Math.min(amount, before.getOrDefault(key, 0L))

@@ -12,6 +12,8 @@ import dev.tollgate.simulation.invariants.HoldersFit;
 import dev.tollgate.simulation.invariants.NeverOverbooked;
 import dev.tollgate.simulation.invariants.RunsEndInTime;
 import dev.tollgate.simulation.invariants.TenantPromisesKept;
+import dev.tollgate.model.KeptCores;
+import dev.tollgate.simulation.invariants.ReleasedOnce;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
@@ -45,6 +47,12 @@ class NestedSeedsTest {
     }
 
     @Test
+    void aRestartedLedgerThatForgetsEitherPartOfADividedQuotaIsCaught() {
+        assertCaught(ReleasedOnce.class, PlantedBugs.forgettingClaimsOn(quota -> KeptCores.isKept(quota.name())));
+        assertCaught(ReleasedOnce.class, PlantedBugs.forgettingClaimsOn(quota -> KeptCores.isRest(quota.name())));
+    }
+
+    @Test
     void aHolderThatMustStopBeforeItsMaxRunSIsCaught() {
         Tampering bug = PlantedBugs.inAnswers(answer -> List.of(endingEarly(answer)));
         assertThat(LongStream.range(0, 500)
@@ -72,6 +80,10 @@ class NestedSeedsTest {
         Tampering bug = PlantedBugs.inRestoredTopology(was -> was.withTenants(was.tenants().stream()
                 .map(tenant -> forget.apply(tenant.toBuilder()).build())
                 .toList()));
+        assertCaught(checker, bug);
+    }
+
+    private static void assertCaught(Class<?> checker, Tampering bug) {
         assertThat(LongStream.range(0, 500)
                         .anyMatch(seed -> PlantedBugsTest.catches(
                                 new Simulation(RandomNesting.FIRST_SEED + seed, 0), checker, bug)))

@@ -16,6 +16,7 @@ import dev.tollgate.replay.world.Tampering;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -67,13 +68,17 @@ final class PlantedBugs {
 
     /** The leases of a stored snapshot have lost their part of the sites' pools. */
     static Tampering forgettingPools() {
+        return forgettingClaimsOn(Resource::isPool);
+    }
+
+    static Tampering forgettingClaimsOn(Predicate<Resource> forgotten) {
         return new Tampering() {
             @Override
             public Snapshot restored(Snapshot snapshot) {
                 Estate estate = new Estate(snapshot.charter());
                 for (Snapshot.HeldLease lease : snapshot.leases()) {
                     for (int claim = 0; claim < lease.claims().size(); claim++) {
-                        if (estate.resource(lease.claims().resources()[claim]).isPool()) {
+                        if (forgotten.test(estate.resource(lease.claims().resources()[claim]))) {
                             lease.claims().amounts()[claim] = 0;
                         }
                     }
