@@ -46,7 +46,10 @@ class NamedResourcesTest {
                     TenantLimit.named("etl").parent("dept").build(),
                     TenantLimit.named("seven").maxCores(7.0).build(),
                     TenantLimit.named("eight").maxCores(8.0).build(),
-                    TenantLimit.named("keeps-one").parent("eight").guaranteedCores(Map.of("c", 1.0)).build(),
+                    TenantLimit.named("keeps-one")
+                            .parent("eight")
+                            .guaranteedCores(Map.of("c", 1.0))
+                            .build(),
                     TenantLimit.named("has-the-rest").parent("eight").build()),
             null,
             List.of("gpus"));

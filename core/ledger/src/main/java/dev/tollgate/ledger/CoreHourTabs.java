@@ -57,7 +57,11 @@ public final class CoreHourTabs {
     }
 
     /** A stored format. {@code owed} goes by the budget's name. */
-    public record Stored(List<Tab> tabs, Map<String, Long> owed) {}
+    public record Stored(List<Tab> tabs, Map<String, Long> owed, List<Successors.Step> replacements) {
+        public Stored {
+            replacements = requireNonNullElse(replacements, List.of());
+        }
+    }
 
     /** What the leader needs: by the budget's name what is owed, and the lease time at which a count is due. */
     public record Debts(Map<String, Long> owed, long dueMs) {}
@@ -70,6 +74,7 @@ public final class CoreHourTabs {
     private final NavigableSet<Tab> byDue =
             new TreeSet<>(Comparator.comparingLong(Tab::dueMs).thenComparing(Tab::id));
     private final Map<String, Long> owed = new TreeMap<>();
+    private final Successors successors = new Successors();
     private long sumOfDigests;
 
     /** {@code stop} lets a lease run out. */
@@ -86,16 +91,20 @@ public final class CoreHourTabs {
         if (stored != null) {
             stored.tabs.forEach(this::put);
             stored.owed.forEach(this::addOwed);
+            stored.replacements.forEach(successors::add);
         }
     }
 
     @Nullable
     Stored stored() {
-        return byId.isEmpty() && owed.isEmpty() ? null : new Stored(List.copyOf(byDue), new TreeMap<>(owed));
+        List<Successors.Step> replacements = successors.stored();
+        return byId.isEmpty() && owed.isEmpty() && replacements.isEmpty()
+                ? null
+                : new Stored(List.copyOf(byDue), new TreeMap<>(owed), replacements);
     }
 
     long digest() {
-        return sumOfDigests;
+        return sumOfDigests + successors.digest();
     }
 
     Debts debts() {
@@ -110,6 +119,9 @@ public final class CoreHourTabs {
             return;
         }
         long now = leases.clockMs();
+        if (old != null) {
+            successors.add(new Successors.Step(old.id, query.id(), now));
+        }
         long millicores = placement.reserved().millicores().values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
@@ -132,6 +144,7 @@ public final class CoreHourTabs {
     }
 
     void close(String id) {
+        successors.forgetOld(leases.clockMs());
         Tab tab = take(id);
         long left = tab == null ? 0 : charged(tab, 0).left;
         if (tab != null && left > 0) {
@@ -139,9 +152,9 @@ public final class CoreHourTabs {
         }
     }
 
-    /** The query may have ended. */
+    /** The query may have ended, or have been replaced by one that has its plan now. */
     void chargeSpare(String id, String tenant, long millicoreS) {
-        Tab tab = take(id);
+        Tab tab = take(successors.latestOf(id));
         if (tab == null) {
             owe(tenant, millicoreS);
         } else {
@@ -169,7 +182,8 @@ public final class CoreHourTabs {
             Tab tab = byDue.first();
             take(tab.id);
             Tab next = charged(tab, 0);
-            put(next);
+            // One on spare alone is looked at again too, since the budget is called spent only after a wait.
+            put(next.left == 0 ? next.counted(0, next.countedMs, leases.clockMs() + RECOUNT_MS) : next);
             if (next.left == 0) {
                 stopIfSpent(next, count.spent());
             }

@@ -44,7 +44,9 @@ public final class GossipHidesNoRoom implements Invariant {
         for (int line = 0; promised != null && reallyPromised != null && line < promised.length; line++) {
             long excess = promised[line] - reallyPromised[line];
             if (excess < 0
-                    || (excess > 0 && 4 * excess > resourceOf(leader, leader.cell(), line).capacity() - reallyPromised[line])) {
+                    || (excess > 0
+                            && 4 * excess
+                                    > resourceOf(leader, leader.cell(), line).capacity() - reallyPromised[line])) {
                 throw wrong(leader, leader.cell(), line, promised, reallyPromised);
             }
         }

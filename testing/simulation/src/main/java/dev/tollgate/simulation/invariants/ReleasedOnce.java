@@ -206,7 +206,9 @@ public final class ReleasedOnce implements Invariant {
             int rest = estate.resourceIndex(KeptCores.restOf(level.name()));
             if (rest != Estate.NONE && !estate.isLifted(rest) && kept + parts.amounts.getOrDefault(rest, 0L) != cores) {
                 throw new Violation(
-                        this, "%s has %d millicores under %s, and holds %s".formatted(admit.id(), cores, level.name(), parts));
+                        this,
+                        "%s has %d millicores under %s, and holds %s"
+                                .formatted(admit.id(), cores, level.name(), parts));
             }
             kept += parts.amounts.getOrDefault(estate.resourceIndex(KeptCores.keptFor(level.name())), 0L);
         }
@@ -214,8 +216,8 @@ public final class ReleasedOnce implements Invariant {
 
     private static Map<Object, Long> afterMoves(Held held, Estate estate) {
         Map<Object, Long> amounts = new HashMap<>();
-        held.amounts.forEach((key, amount) ->
-                amounts.merge(key instanceof Integer index ? (Object) estate.successor(index) : key, amount, Long::sum));
+        held.amounts.forEach((key, amount) -> amounts.merge(
+                key instanceof Integer index ? (Object) estate.successor(index) : key, amount, Long::sum));
         return amounts;
     }
 

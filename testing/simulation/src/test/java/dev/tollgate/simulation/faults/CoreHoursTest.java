@@ -13,6 +13,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.SpareNote;
 import dev.tollgate.model.TenantLimit;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -100,6 +101,25 @@ class CoreHoursTest {
 
         assertThat(regions.reasonFor(query(EU, 131))).isEqualTo("over_budget");
         regions.admit(query(EU, 130));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 3})
+    void oneNoteOfSpareThatSpendsTheBudgetStopsItsQueryOrWhatHasReplacedIt(int replacements) {
+        Supplier<Query> onSpare = () -> query(NA, 10).withPreemptible(true).withLeaseS(10);
+        String first = regions.admit(onSpare.get());
+        String last = first;
+        for (int count = 0; count < replacements; count++) {
+            String old = last;
+            last = regions.admit(onSpare.get().withReplaces(old));
+            regions.complete(old);
+        }
+        regions.stage.world.group(NA).elect(1, 3);
+        assertThat(regions.keeps(last, 5)).isTrue();
+        regions.ask(first, new Request.NoteSpare(first, 7, 1, List.of(SpareNote.granted(first, "t", "na0", 400_000))));
+
+        assertThat(regions.keeps(last, 20)).isFalse();
+        assertThat(regions.read(last).lease().preempted()).isEqualTo(new Lease.Preempted("over_budget", BUDGET));
     }
 
     @Test

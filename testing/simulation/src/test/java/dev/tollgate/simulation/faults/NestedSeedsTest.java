@@ -4,16 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
+import dev.tollgate.model.KeptCores;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.TenantLimitBuilder;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.HoldersFit;
 import dev.tollgate.simulation.invariants.NeverOverbooked;
+import dev.tollgate.simulation.invariants.ReleasedOnce;
 import dev.tollgate.simulation.invariants.RunsEndInTime;
 import dev.tollgate.simulation.invariants.TenantPromisesKept;
-import dev.tollgate.model.KeptCores;
-import dev.tollgate.simulation.invariants.ReleasedOnce;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
