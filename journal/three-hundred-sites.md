@@ -19,7 +19,7 @@ between zones and none added within one. Their speeds vary up to twofold, and th
 | 180 | 1 | a site's one agent |
 | 24 | 6 | one cell's load, sent to the agents beside its four followers |
 
-Replicas got twice the manual's cores, since a plan [costs three times as much](planning-at-scale.md) as at 100 sites.
+Replicas got twice the manual's cores, since a plan then [cost three times as much](planning-at-scale.md) as at 100 sites.
 
 The estate has 24 regions of 12 or 13 sites, each a cell, linked much as `workload wide` links them. Each tenant has `max_cores` of 75,000 over its rank in its cell,
 but at least 200, and a tenth of that as `max_gbps`. No query was refused for a quota. The busiest cell gets three times the traffic of the quietest,
