@@ -4,7 +4,7 @@
 
 At 300 sites and 100,000 decisions a second, loans, gossip, probes and ticks cost the quietest leader nearly as much as the busiest. Every change of use went to the
 owner, and on to 23 borrowers. 18% of queries waited for a loan, and 3% lost one and were planned again, which made nine tenths of the slowest hundredth.
-On real machines a message cost about as much as a decision, and a leader had 23,000 a second. The aim was 60 ms a second for the quietest leader.
+On real machines a message cost about as much as a decision, and the stand-in's busiest leader sent and heard 25,000 a second. The aim was 60 ms a second for the quietest leader.
 
 ## How it was measured
 
@@ -66,7 +66,7 @@ were from after the query's arrival. These are means of seven replays on 12 site
 
 | | refused value | p99 wait, ms | median, ms |
 | --- | --- | --- | --- |
-| before all this | 6.160% | 619 | 174 |
+| before all this | 6.160% | 619 | 175 |
 | all this, with the fixed hold (chosen) | 6.164% | 619 | 175 |
 | and the hold ends with the news | 6.219% | 457 | 175 |
 
@@ -75,7 +75,7 @@ At 300 sites, the brink leaves no held refusals. With the fixed hold, the seven 
 
 ## The brink
 
-I expected loans to be short because floats were too small or recalled too widely. A count of the bookings that lacked a loan showed otherwise: nine in ten were on some 30 resources
+I expected loans to be short because floats were too small or recalled too widely. A count of the bookings that lacked a loan showed otherwise: most were on some 30 resources
 that were over 99.9% full. A link's price has no steep part, and a site's was too low for this demand. So every cell planned on the same crumbs, and a race shared them out.
 
 The last hundredth now costs up to 31 times as much, where other cells use the resource and more than one query comes before the news of it. The resource then rests near 99%, floats exist there,
