@@ -86,6 +86,12 @@ and the price shares it out. Races fell from 2.8% of queries to none. The height
 | Recalling only the largest floats (the commit "Try recalling only the largest floats") | With the brink, 3.32% of queries waited for a loan, against 3.26% without it. Removed. |
 | A margin that a first plan may not use | Not built. Each refusal would be planned twice. |
 
+### Small floats only for small queries
+
+At first every float down to 0.002% of the capacity was lent, where the limit had been 0.05%. With large queries that spares no loan, and adds a recall. Of the first 17,000 queries of `wide` with seed 11,
+29 waited over 1 s and 5 over 2 s, against 12 and 1 before. A small float is now lent only if it covers what borrowers have usually lacked. That gives 14 and 1, and one run of the stand-in had 3.9% of loan waits, as before.
+The tables above are from before this rule.
+
 ## Tours
 
 | option | verdict |

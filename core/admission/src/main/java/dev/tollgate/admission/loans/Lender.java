@@ -20,7 +20,13 @@ final class Lender {
     /** All floats together are about this share of what is free, and so shrink to nothing as a resource fills. */
     private static final double FLOAT_SHARE = 0.2;
 
-    /** A float below this share of the capacity is not worth its records. */
+    /**
+     * A float below this share of the capacity is lent only if it would cover what borrowers usually lack. Otherwise it
+     * spares no query a loan, and makes the next large one wait for a recall.
+     */
+    private static final double SMALL_FLOAT = 0.0005;
+
+    /** One below this share is not worth its records. */
     private static final double LEAST_FLOAT = 0.00002;
 
     private static final double LEAST_TOP_UP = 0.03;
@@ -184,6 +190,7 @@ final class Lender {
         for (LentLoan loan : changed) {
             if (unmet(resource, loan) > 0 && !queue.contains(loan)) {
                 queue.add(loan);
+                lending.noteLack(unmet(resource, loan));
             }
         }
         if (!queue.isEmpty()) {
@@ -279,6 +286,8 @@ final class Lender {
             return 0;
         }
         long share = (long) (FLOAT_SHARE * (resource.free() - resource.overdraft()) / loans.size());
-        return share < LEAST_FLOAT * resource.capacity() ? 0 : share;
+        boolean isUseful = share >= SMALL_FLOAT * resource.capacity()
+                || (resource.owned && lendings.get(resource.line).coversUsualLack(share));
+        return isUseful && share >= LEAST_FLOAT * resource.capacity() ? share : 0;
     }
 }

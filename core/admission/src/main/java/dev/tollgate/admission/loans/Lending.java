@@ -8,6 +8,8 @@ import java.util.List;
  * than one borrower, so the sums are kept up to date, and only the loans that have changed are looked at again.
  */
 final class Lending {
+    private static final int LACKS_REMEMBERED = 16;
+
     // The sums over all loans.
     long lent;
     long used;
@@ -40,6 +42,17 @@ final class Lending {
 
     /** Whether a standing loan is below its level, until another cell has returned some. */
     boolean owesStanding;
+
+    /** The mean of what borrowers have lately asked for beyond their loans, or 0 if none has. */
+    private long usualLack;
+
+    void noteLack(long amount) {
+        usualLack = usualLack == 0 ? amount : usualLack + (amount - usualLack) / LACKS_REMEMBERED;
+    }
+
+    boolean coversUsualLack(long amount) {
+        return usualLack > 0 && amount >= usualLack;
+    }
 
     boolean isShort(long lackingHere) {
         return lackingHere > 0 || !queue.isEmpty();

@@ -75,6 +75,22 @@ class BusyLoansTest {
         regions.stage.checkRecovery();
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.02, true", "0.5, false"})
+    void aNearlyFullSiteLendsItsSmallFloatOnlyIfThatCoversAQuery(double cores, boolean keepsAFloat) {
+        regions.admit(regions.pinned(NA, "na1", 319).withLeaseS(60));
+        assertThat(regions.fits(regions.pinned(EU, "na1", cores))).isTrue();
+        regions.stage.runFor(2);
+
+        long idle = regions.stage
+                .world
+                .group(EU)
+                .books()
+                .loans()
+                .outstanding(regions.estate().resourceIndex("na1"), EU);
+        assertThat(idle > 0).isEqualTo(keepsAFloat);
+    }
+
     private void churn(int seconds, int leaseS) {
         for (int step = 0; step < 20 * seconds; step++) {
             for (int cell : List.of(NA, EU, AP)) {
