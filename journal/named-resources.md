@@ -15,6 +15,7 @@ A query holds its resources in full at any floor, since a paused process keeps i
 
 An input with 8 GPUs runs in eighths. The flow is solved in any shares, and each part is rounded down. The units that are left go one by one to the cheapest place.
 If they do not fit, other inputs step aside, and then the search is repeated with each such input at one site. A refusal is final only with a proof.
+A last search, [with each unit by itself](bugs/bug-NEW3521-idle-estate-refuses-whole-gpus.md), came after the figures below.
 
 `ResourcesAgainstExactSolverTest`, on 1,000 fresh small cases at each of two tariffs:
 

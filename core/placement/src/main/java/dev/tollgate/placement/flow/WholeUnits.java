@@ -7,11 +7,12 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a flow into one in which no part holds a fraction of a whole resource. An input with 8 GPUs runs in eighths. Each
  * part is rounded down, and the units that are left go one by one to wherever each is cheapest. If that overflows, the
- * search is made again with each such input at one site.
+ * search is made again with each such input at one site, and then with each of their {@link SingleUnits} placed by itself.
  */
 record WholeUnits(FlowNetwork network, ResourceCosts market, FlowRouter router, AvailableCapacity room, Costs costs) {
 
@@ -32,7 +33,25 @@ record WholeUnits(FlowNetwork network, ResourceCosts market, FlowRouter router, 
         Flow other =
                 together.wholeTasks > demand.wholeTasks ? search.apply(together).fitting() : null;
         other = other == null ? null : rounded(together, other);
+        other = other != null && other.fits() ? other : unitByUnit(demand, search);
         return new SolverOutcome(other != null && other.fits() ? other : rounded, false);
+    }
+
+    private @Nullable Flow unitByUnit(FlowDemand demand, Function<FlowDemand, SolverOutcome> search) {
+        SingleUnits units = SingleUnits.of(demand);
+        Flow found = units == null ? null : search.apply(units.demand()).fitting();
+        if (units == null || found == null) {
+            return null;
+        }
+        Flow packed = rounded(units.demand(), found);
+        market.open(demand, room, costs, market.penalty());
+        router.open(demand);
+        List<Flow.Part> parts = new ArrayList<>();
+        for (Flow.Part part : packed.parts()) {
+            Flow.Part same = units.inFirst(part, demand, network);
+            put(same.column(), same.share(), parts);
+        }
+        return new Flow(parts, packed.sites(), market.totalCost(), market.fits());
     }
 
     private Flow rounded(FlowDemand demand, Flow flow) {
