@@ -90,7 +90,7 @@ and the price shares it out. Races fell from 2.8% of queries to none. The height
 
 At first every float down to 0.002% of the capacity was lent, where the limit had been 0.05%. With large queries that spares no loan, and adds a recall. Of the first 17,000 queries of `wide` with seed 11,
 29 waited over 1 s and 5 over 2 s, against 12 and 1 before. A small float is now lent only if it covers what borrowers have usually lacked. That gives 14 and 1, and one run of the stand-in had 3.9% of loan waits, as before.
-The tables above are from before this rule.
+The tables above are from before this rule. With it, the seven replays refuse 6.172% against 6.160%: four less than before and three more, each by up to 0.1. Their bills are within 1%.
 
 ## Tours
 
