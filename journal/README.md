@@ -66,6 +66,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Standbys take the places of dead voters](standbys.md)
 - [Outliving a region](lost-region.md)
 - [Failover and cold starts](failover.md)
+- [A follower that is ready to lead](ready-to-lead.md)
 - [Replicas that are slow or nearly full, but not dead](sick-nodes.md)
 - [Storing decisions for ever](storage.md)
 - [A packed log, and the history in segments](segments.md)

@@ -1,0 +1,99 @@
+# A follower that is ready to lead
+
+The aim was normal waits 4 s after a leader's loss, at 70% of the peak. **It is missed.** On 300 machines, c6afc84e took 14 s, and these changes have not run there.
+On four cores of a machine at a load of 50 to 70, `faults` measures 5.25 to 8.25 s. No run lost a lease.
+
+At 70% of the peak, a gap of T is made up after 3.3 T at best. So 4 s allows a gap of 1.2 s, with full speed from the first decision. A silent leader keeps its place for 1.1 s.
+
+## Where the time went
+
+One cell of three replicas ran as real processes, with 10,000 tenants' limits, 2,000 queries a second and about 45,000 leases. Its leader was killed. This is one run, from Ratis's log and the JVM's.
+
+| s after the kill | | spent on |
+| --- | --- | --- |
+| 0.18 | the election starts | the refused connection, and a poll |
+| 0.22 | it is won | |
+| 0.57 | Ratis has committed its first entry | loading some 250 classes that only a leader uses, and two round trips |
+| 1.1 | the ledgers have been compared | **waiting for a heartbeat** |
+| 1.32 | it leads | the opening's commit, a collection, and 64 ms in the leader's constructor |
+| 2 to 3 | waits are normal | the backlog |
+
+## What changed
+
+### Followers are told of the first commit at once
+
+A new leader serves only once most ledgers match its own. A follower's can be compared once it has applied the new term's first entry. Ratis tells of a commit only with the next entry or heartbeat, and no entry
+comes before the leader serves. So a busy cell waited half a second for nothing. An idle one did not, since its digests are equal anyway, which is why no earlier figure showed it.
+The leader now sends a heartbeat for each answer that it has while it waits.
+
+| s, three runs each | before | after |
+| --- | --- | --- |
+| from the first commit to leading | 0.75, 0.76, not logged | 0.26, 0.27, 0.45 |
+| from the election's start to leading | 1.05, 1.14, 0.96 | 0.48, 0.65, 0.77 |
+| the worst second's p99 wait | 2.0, 2.1, 1.8 | 1.2, 1.6, 2.0 |
+
+The last row is within this machine's noise. The runs after also have the new rehearsal, which does not act on the first row. One more, which also killed the site's agent, took 0.94 s in the second row.
+
+### The rehearsal has a failover
+
+The old one led 12 sites with no limits, no groups of leases and no faults. The optimizing compiler leaves out branches that it has not seen taken, so a real successor threw much of that code away.
+`Rehearsal` now has tenants' limits, groups, planner threads and a backlog, and loses its first leader's site halfway. A replica with peers at over 31 sites rehearses on 64, which reaches shared routes and tours.
+
+To measure it at 300 sites and 10,000 tenants, a fresh JVM rehearsed, and then decided 5,600 queries of other traffic as a successor in the simulation's world. These are seconds of CPU, of which about 2 go on that work when warm. Old and new ran side by side, the third time on two cores.
+
+| rehearsal | its own cost | then the deciding thread | then the whole process |
+| --- | --- | --- | --- |
+| the old one | 19, 18, 17 | 2.4, 2.5, 3.8 | 6.9, 7.0, 8.1 |
+| the new one | 25, 26, 20 | 2.1, 2.5, 2.9 | 3.5, 4.3, 5.8 |
+| three times as long, once | 36 | 2.0 | 3.1 |
+
+The longer one was not kept: it costs each start 10 s more, and saves about one. The live heap at the end is 28 MB, or 46 MB on 64 sites, against 25.
+
+**On three sites and real processes it gains nothing that I could measure.** The compilers took 5.4 to 5.7 s in the first 8 s, against 5.0 to 5.9, which was all the CPU that they could get.
+Of the 1,700 methods that the quick compiler took up, half are Ratis's, and under 6% are of `admission` and `pricing`. No rehearsal without sockets and a disk reaches the former.
+
+A rehearsal on the real topology, or on a sample of the log, was not built. Its memory and time would depend on what users send, on a replica that exits when its heap is full, and followers would play it while their cell is busy.
+
+### A leader hands over before it stops
+
+It polls the others, and orders one that keeps up to stand, as a slow leader does. It serves meanwhile, and does nothing if no majority would be left. A replica that is stopping neither stands nor looks fit, so a whole cell stops with no election.
+
+In an idle cell, a leader of 0.5.0 was succeeded 1.04 s after SIGTERM. One of this build was succeeded after 0.13 s, by a replica of 0.5.0. At 70% of the peak it took 0.67 s. Each is one run.
+
+## The fault tests
+
+`busy-leader` and `busy-site` now have 10,000 holders with leases of 10 s, and `busy-stop` is new. Each ran once, on four cores, where the testbed uses only the quick compiler and no rehearsal.
+
+| | peak a second | waits are normal after, s | leases lost | violations |
+| --- | --- | --- | --- | --- |
+| `busy-leader` | 8,300 | 5.25 | 0 | 0 |
+| `busy-stop` | 6,500 | 6.5 | 0 | 0 |
+| `busy-site` | 6,400 | 8.25 | 0 | 0 |
+
+In `busy-stop`, the successor decided about 1,300 queries in its first second, and 6,200 in the next.
+
+## Wrong guesses
+
+- **That a follower must keep the leader's structures built.** The constructor takes 25 to 45 ms at 300 sites and 10,000 tenants with no leases, and 64 ms at three sites with 45,000. So nothing is kept, and nothing can go stale.
+- **That the nodes' throttles start slowly after any outage.** In the model below, they cost nothing unless queries are held.
+
+## What stands in the way
+
+On 300 machines, the election began 1.1 s after the loss, and leading 1.1 s later. Half a second of that should now be gone. In the following seconds the cell decided 2, 261, 1,593, 2,737, 2,402, 2,287 and 9,716 queries, of 4,500 that came in each.
+
+1. **Cold code.** The compilers took 14 s of six cores, and the leader's thread waited for a core as long as it ran.
+2. **Probably, held queries fill the nodes' throttles.** A third of the queries needed the dead site. A leader that is behind holds such refusals until it is sure, and 3,500 queries stayed there for 4 s on average.
+   The nodes count them as a backlog. They answered 85,000 submits with 429, and the leader only 2,000.
+
+I modelled the second with four real `Throttle`s before a queue that serves 9,000 a second, with an outage of 2.2 s, and 30% of the queries held for a time after it.
+
+| held for, s | normal after, s | the same with no throttle | the fewest decisions in a second |
+| --- | --- | --- | --- |
+| 0 | 3.0 | 3.75 | 4,500 |
+| 2 | 4.25 | 3.75 | 4,400 |
+| 5 | 9.5 | 6.75 | 400, and then 10,200 in one |
+
+The last row has the shape of the real run. The stand-in has no throttles, and recovers in 4.5 s. Three real sites at 2,000 a second did not show it: they recovered in 3 s, with 900 such answers.
+
+The cure to try is that the leader tells a node of a query that it holds for a silent site, as it does of one that waits for room. It must do so only while other sites answer promptly.
+Otherwise an overloaded leader, to which every site seems silent, would open the throttles that protect it. That needs a run on many machines, and `faults flood` again.
