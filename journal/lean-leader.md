@@ -77,6 +77,19 @@ The builds ran in turn, and the later one had the new prices too.
 `bench contested` could not be judged on four busy cores: both builds were cold, and got some 429s. In turn, the old one made 3,158, 4,334 and 2,791 a second, and the new one 4,077, 4,805 and 3,409.
 The new one admitted 2 to 4 points less of that closed loop.
 
+On a machine of 32 cores that ran nothing else, 4964fb3b and 4baed103, which has all of [the work on 300 sites](where-the-time-goes.md), then ran in turn:
+
+| | old | new |
+| --- | --- | --- |
+| `bench contested`, decisions a second | 37,650; 53,100; 47,450 | 12,604, invalid; 51,350; 57,950 |
+| the leader's thread, µs for each | 23.1; 17.1; 19.3 | 27.3; 14.7; 12.8 |
+| bytes written for each, by a replica | 4,458; 4,131; 4,140 | 8,626; 5,096; 4,864 |
+| `bench lan`, median and p99 in ms | 26, 116; 16, 86; 11, 51 | 138, 542; 12, 45; 13, 52 |
+| seconds for which the host held its cores back | 424; 18; 37 | 551; 13; 2 |
+
+So one cell's rate is no different, within this spread, and the leader's thread is no longer full. **On the starved host the new build did far worse than the old,** and 462 of its operations did not get 200.
+That may be the host alone, or a leader that now waits for planners which have no core. It was not repeated. Nor was the fifth more of written bytes traced.
+
 ### The beat
 
 On real machines a leader's thread waited for a core a third of the time, and Raft took over 400 ms a second at 2,000 decisions a second. Both go by the number of turns and commits.
