@@ -33,6 +33,7 @@ public final class CoreHourTabs {
     /**
      * One live lease's. It is a stored format.
      *
+     * @param budgets the names of those that it was admitted under. No other is charged for it, or stops it.
      * @param millicores those that it has reserved
      * @param left of its plan
      * @param paidTo the budgets that have the plan. None if the day was in doubt, since the bill may then change its day.
@@ -40,7 +41,7 @@ public final class CoreHourTabs {
      */
     public record Tab(
             String id,
-            String tenant,
+            List<String> budgets,
             long millicores,
             long left,
             List<Integer> paidTo,
@@ -48,11 +49,18 @@ public final class CoreHourTabs {
             long countedMs,
             long dueMs) {
         private Tab counted(long newLeft, long newCountedMs, long newDueMs) {
-            return new Tab(id, tenant, millicores, newLeft, paidTo, day, newCountedMs, newDueMs);
+            return new Tab(id, budgets, millicores, newLeft, paidTo, day, newCountedMs, newDueMs);
         }
 
         private long digest() {
-            return Digests.of(id.hashCode(), millicores, left, paidTo.hashCode(), day, countedMs, dueMs);
+            return Digests.of(
+                    31L * id.hashCode() + budgets.hashCode(),
+                    millicores,
+                    left,
+                    paidTo.hashCode(),
+                    day,
+                    countedMs,
+                    dueMs);
         }
     }
 
@@ -115,7 +123,8 @@ public final class CoreHourTabs {
     /** Call it before the query that it replaces is released. {@code plan} is what the admission has paid. */
     void open(Query query, Placement placement, Claims plan) {
         Tab old = query.replaces() == null ? null : take(query.replaces());
-        if (old == null && budgetsOf(query.tenant(), 1).size() == 0) {
+        List<String> budgets = budgetsOf(query.tenant());
+        if (old == null && budgets.isEmpty()) {
             return;
         }
         long now = leases.clockMs();
@@ -134,7 +143,7 @@ public final class CoreHourTabs {
         long dueMs = Math.min(old == null ? NEVER : old.dueMs, dueMs(millicores, left));
         put(new Tab(
                 query.id(),
-                query.tenant(),
+                budgets,
                 millicores,
                 left,
                 old == null ? paidTo : old.paidTo,
@@ -152,15 +161,18 @@ public final class CoreHourTabs {
         }
     }
 
-    /** The query may have ended, or have been replaced by one that has its plan now. */
+    /**
+     * The query may have been replaced by one that has its plan now. A live one with no tab is older than any budget. One
+     * that has ended has left no tab, so its last note goes to the tenant's present budgets.
+     */
     void chargeSpare(String id, String tenant, long millicoreS) {
         Tab tab = take(successors.latestOf(id));
-        if (tab == null) {
-            owe(tenant, millicoreS);
-        } else {
+        if (tab != null) {
             Tab next = charged(tab, millicoreS);
             put(next.counted(
                     next.left, next.countedMs, Math.min(tab.dueMs, next.left == 0 ? leases.clockMs() : next.dueMs)));
+        } else if (leases.find(id) == null) {
+            owe(budgetsOf(tenant), millicoreS);
         }
     }
 
@@ -192,14 +204,10 @@ public final class CoreHourTabs {
     }
 
     private void stopIfSpent(Tab tab, List<Integer> spent) {
-        Arrays.stream(budgetsOf(tab.tenant, 1).resources())
-                .filter(spent::contains)
+        tab.budgets.stream()
+                .filter(budget -> spent.contains(accounts.estate().resourceIndex(budget)))
                 .findFirst()
-                .ifPresent(budget -> stop.accept(
-                        tab.id,
-                        new Lease.Preempted(
-                                Reasons.OVER_BUDGET,
-                                accounts.estate().resource(budget).name())));
+                .ifPresent(budget -> stop.accept(tab.id, new Lease.Preempted(Reasons.OVER_BUDGET, budget)));
     }
 
     /** The tab after its reserved cores until now, and that much spare. */
@@ -207,7 +215,7 @@ public final class CoreHourTabs {
         long now = leases.clockMs();
         long used = spare + (long) (tab.millicores * ((now - tab.countedMs) / 1e3));
         long left = Math.max(0, tab.left - used);
-        owe(tab.tenant, used - (tab.left - left));
+        owe(tab.budgets, used - (tab.left - left));
         return tab.counted(left, now, dueMs(tab.millicores, left));
     }
 
@@ -217,15 +225,24 @@ public final class CoreHourTabs {
                 : leases.clockMs() + Math.max(RECOUNT_MS, (long) Math.min(1e15, 1e3 * left / millicores + 1));
     }
 
-    private void owe(String tenant, long amount) {
-        for (int budget : budgetsOf(tenant, amount).resources()) {
-            addOwed(accounts.estate().resource(budget).name(), amount);
+    private void owe(List<String> budgets, long amount) {
+        Estate estate = accounts.estate();
+        for (String budget : budgets) {
+            if (amount > 0 && !estate.isLifted(estate.resourceIndex(budget))) {
+                addOwed(budget, amount);
+            }
         }
     }
 
-    private Claims budgetsOf(String tenant, long amount) {
-        return TenantClaims.ofCoreHours(
-                accounts.estate(), accounts.estate().tenants().of(tenant), amount);
+    private List<String> budgetsOf(String tenant) {
+        Estate estate = accounts.estate();
+        int[] budgets =
+                TenantClaims.ofCoreHours(estate, estate.tenants().of(tenant), 1).resources();
+        return budgets.length == 0
+                ? List.of()
+                : Arrays.stream(budgets)
+                        .mapToObj(budget -> estate.resource(budget).name())
+                        .toList();
     }
 
     private void addOwed(String budget, long amount) {

@@ -17,7 +17,7 @@ import java.util.Map;
 
 /**
  * Pays what tenants owe of their core-hours. A debt is booked like a query's bill, so that it is borrowed for, and comes
- * before new queries. A budget that stays short of it is spent, unless the rest may be with a cell that does not answer.
+ * before new queries. A budget that stays short of it is spent, if even what silent cells may hold would not cover it.
  */
 final class CoreHourDebts {
     private static final long PERIOD = 500 * Timeline.MILLISECOND;
@@ -64,7 +64,7 @@ final class CoreHourDebts {
             ResourceState budget = states.named(name);
             long attainable = Math.max(0, budget.attainable() - budget.need() + booked.getOrDefault(budget, 0L));
             wanted.put(budget, Math.min(owed, attainable));
-            if (owed > attainable && budget.reachable() && !budget.ownerSilent() && budget.stranded() == 0) {
+            if (owed > attainable + budget.stranded() && budget.reachable() && !budget.ownerSilent()) {
                 stillShort.put(budget, shortSince.getOrDefault(budget, now));
             }
         });

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A department has 360 core-seconds a day, and the tenant t is under it. Each query has 2 cores. */
@@ -120,6 +121,36 @@ class CoreHoursTest {
 
         assertThat(regions.keeps(last, 20)).isFalse();
         assertThat(regions.read(last).lease().preempted()).isEqualTo(new Lease.Preempted("over_budget", BUDGET));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"340000, true", "380000, false"})
+    void aSilentBorrowerPutsOffAStopOnlyByWhatItMayHold(long used, boolean runsOn) {
+        int owner = regions.ownerOf(BUDGET);
+        int borrower = owner == AP ? EU : AP;
+        String id = regions.admit(query(owner, 1).withPreemptible(true).withLeaseS(10));
+        regions.fits(query(borrower, 5));
+        regions.stage.world.group(borrower).stop();
+        regions.stage.runFor(3);
+        regions.ask(id, new Request.NoteSpare(id, 7, 1, List.of(SpareNote.granted(id, "t", "na0", used))));
+
+        assertThat(regions.keeps(id, 20)).isEqualTo(runsOn);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aNewBudgetIsNotChargedForAQueryThatRanBeforeIt(boolean underAnother) {
+        var dept = TenantLimit.named("dept");
+        TenantLimit above = (underAnother ? dept.maxDailyCoreHours(100.0) : dept).build();
+        regions.setTenants(above, TenantLimit.named("t").parent("dept").build());
+        String id = regions.admit(query(NA, 10).withPreemptible(true).withLeaseS(10));
+        regions.setTenants(
+                above,
+                TenantLimit.named("t").parent("dept").maxDailyCoreHours(0.1).build());
+        regions.ask(id, new Request.NoteSpare(id, 7, 1, List.of(SpareNote.granted(id, "t", "na0", 900_000))));
+
+        assertThat(regions.keeps(id, 20)).isTrue();
+        regions.admit(query(EU, 180));
     }
 
     @Test
