@@ -13,7 +13,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -23,11 +25,14 @@ class ClientLeasesTest {
     @Test
     void theRouterNamesItselfInItsQueriesAndInItsEndings() throws IOException, InterruptedException {
         BlockingQueue<String> bodies = new LinkedBlockingQueue<>();
+        Set<String> seen = ConcurrentHashMap.newKeySet();
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         node.createContext("/", exchange -> {
-            // The client also probes a node that is slow to answer.
-            if (!exchange.getRequestMethod().equals("GET")) {
-                bodies.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            // The client also probes a node that is slow to answer, and repeats its request.
+            String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            if (!exchange.getRequestMethod().equals("GET")
+                    && seen.add(exchange.getRequestURI().getPath() + body)) {
+                bodies.add(body);
             }
             exchange.sendResponseHeaders(400, -1);
             exchange.close();
