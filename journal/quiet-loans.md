@@ -103,7 +103,8 @@ The tables above are from before this rule. With it, the seven replays refuse 6.
 - With only a bound on each echo's delay, the worst p99 rose from 239 to 327 ms. The round's slowest echoes now get a quarter of the slack.
 - At first only half of the echoes went. Distances were learned only from straight probes, so a link that had once seemed slow stayed off the tours. More tours from sites that had been visited gained nothing.
 - A tour is lost with any of its stops, so it starts no silence. Its members are probed straight once they are 150 ms late, which delays their queries by about 250 ms, once.
-- Random seeds have too few sites for tours. `ProbeToursTest` runs them under every invariant. Ten sites of real processes ran 508 of them, with the threshold lowered, and passed the audit.
+- Random seeds have too few sites for tours, so from 12,000,000 each awaited site or link counts as 16 to 500. A lower threshold alone would leave no slack for a second stop.
+  `NoGuessing` believes an echo, so `ToursAreWalked` checks it against the network. `ProbeToursTest` runs 40 sites under every invariant. Ten sites of real processes ran 508 of them, with the threshold lowered, and passed the audit.
 
 ## What stands in the way
 

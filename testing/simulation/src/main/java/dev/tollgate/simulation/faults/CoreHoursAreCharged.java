@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 final class CoreHoursAreCharged {
     static final String CHECKED = "core-hours spent";
 
-    private static final String TENANT = "metered";
+    static final String TENANT = "metered";
     private static final double LEASE_S = 3;
 
     /** For each query. */

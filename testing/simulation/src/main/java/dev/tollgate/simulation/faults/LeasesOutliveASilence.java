@@ -5,7 +5,9 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Terms;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
@@ -89,6 +91,7 @@ final class LeasesOutliveASilence {
         private long renewAt;
         private long until;
         private Object lastAnswer = "";
+        private boolean outOfCoreHours;
 
         Holder(ReplicaGroup home, Query query, long mustLastUntil) {
             this.home = home;
@@ -102,8 +105,10 @@ final class LeasesOutliveASilence {
                 lastAnswer = answer;
                 if (answer instanceof Answer.Recorded recorded
                         && recorded.record().mayRun()) {
-                    long remaining = Scheduler.micros(
-                            requireNonNull(recorded.record().lease()).remainingS());
+                    Lease lease = requireNonNull(recorded.record().lease());
+                    long remaining = Scheduler.micros(lease.remainingS());
+                    outOfCoreHours |= lease.preempted() != null
+                            && CoreHours.isBudget(lease.preempted().at());
                     if (until == 0) {
                         scheduler.after(Scheduler.SECOND, this::look);
                     }
@@ -114,7 +119,7 @@ final class LeasesOutliveASilence {
         }
 
         private void look() {
-            if (scheduler.now() >= mustLastUntil) {
+            if (scheduler.now() >= mustLastUntil || outOfCoreHours) {
                 return;
             }
             if (scheduler.now() > until) {

@@ -25,7 +25,9 @@ final class RandomNesting {
     }
 
     static @Nullable RandomNesting of(long seed) {
-        return seed / FIRST_SEED == 1 || (RandomResources.areIn(seed) && seed % 2 == 0)
+        return seed / FIRST_SEED == 1
+                        || (RandomResources.areIn(seed) && seed % 2 == 0)
+                        || (RandomTours.areIn(seed) && seed % 4 < 2)
                 ? new RandomNesting(new FaultDice(Long.rotateLeft(seed, 32)))
                 : null;
     }

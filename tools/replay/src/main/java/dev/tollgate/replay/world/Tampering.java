@@ -23,6 +23,11 @@ public interface Tampering {
         return List.of(message);
     }
 
+    /** What an agent sends in place of that. */
+    default Message.Echo echoed(Message.Echo echo) {
+        return echo;
+    }
+
     default Message.Gossip said(Message.Gossip gossip) {
         return gossip;
     }

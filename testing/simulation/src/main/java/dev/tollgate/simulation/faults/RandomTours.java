@@ -1,0 +1,25 @@
+package dev.tollgate.simulation.faults;
+
+import dev.tollgate.replay.world.World;
+import java.util.List;
+
+/** Has leaders probe as on a large estate, with its pauses between rounds and its tours. It has dice of its own. */
+final class RandomTours {
+    /** This seed and the 999,999 after it have tours, and {@link RandomCoreHours} too. */
+    static final long FIRST_SEED = 12_000_000;
+
+    /** With the least, only the larger rounds go on tours. With the greatest, all have the longest pause and slack. */
+    private static final List<Integer> WEIGHTS = List.of(16, 64, 200, 500);
+
+    private RandomTours() {}
+
+    static boolean areIn(long seed) {
+        return seed >= FIRST_SEED && seed < FIRST_SEED + 1_000_000;
+    }
+
+    static void addTo(World world, long seed) {
+        if (areIn(seed)) {
+            world.setProbeWeight(new FaultDice(Long.rotateLeft(seed, 16)).pick(WEIGHTS));
+        }
+    }
+}
