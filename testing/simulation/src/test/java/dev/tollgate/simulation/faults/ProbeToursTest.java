@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
+import dev.tollgate.model.Assignment;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Input;
@@ -122,6 +124,29 @@ class ProbeToursTest {
         assertThatThrownBy(() -> burst(1))
                 .isInstanceOf(Violation.class)
                 .hasMessageContaining(NoGuessing.class.getSimpleName());
+    }
+
+    @Test
+    void aSiteMayMoveWhileItsProbeWaitsForTheNextRound() {
+        // The sweep must not fall between the move and the round.
+        for (int afterMs = 0; afterMs <= 100; afterMs += 10) {
+            Regions regions = new Regions();
+            regions.stage.world.setProbeWeight(500);
+            regions.stage.runFor(0.1 + afterMs / 1000.0);
+            regions.stage.submit(regions.pinned(Regions.NA, "na0", 1));
+            regions.stage.runFor(0.002);
+            regions.stage.submit(regions.pinned(Regions.NA, "na1", 1).withMaxWaitS(4));
+            regions.stage.runFor(0.002);
+            Request move = new Request.Assign(
+                    "ap",
+                    new Assignment(false, List.of("na1"), List.of(), null, null),
+                    regions.estate().charter().version());
+            regions.stage.world.group(Regions.NA).leader().request(move, answer -> {});
+            regions.stage.runFor(5);
+            assertThat(regions.estate().cellOfSite(regions.estate().siteIndex("na1")))
+                    .isEqualTo(Regions.AP);
+            assertThat(regions.stage.admitted).hasSize(2);
+        }
     }
 
     private void fail(int site, boolean wholeSite, boolean down) {
