@@ -5,9 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.Terms;
-import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;
-import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.replay.world.ReplicaGroup;
 import dev.tollgate.replay.world.Scheduler;
@@ -69,11 +67,18 @@ final class LeasesOutliveASilence {
         String site = owned.isEmpty() ? estate.site(0).name() : dice.pick(owned);
         Query query = RandomQueries.pinned(name + estate.suffixOf(home.cell()), site, dice.scale(0.2, 2))
                 .withValue(1000)
-                .withTenant(dice.pick(RandomEstate.TENANTS))
+                .withTenant(unmetered(dice.pick(RandomEstate.TENANTS), estate))
                 .withLeaseS(dice.between(SHORTEST_LEASE_S, dice.chance(0.7) ? 60 : 150));
         new Holder(home, query, mustLastUntil(query, estate)).ask(new Request.Submit(query, 3000));
         Request cancel = new Request.Cancel(query.id());
         calls.plan(endsAt, () -> calls.repeat(home.siteOf(0), home.cell(), cancel, Answer.Recorded.class::isInstance));
+    }
+
+    /** A budget of core-hours may rightly stop a lease, which would hide one that the silence has stopped. */
+    private static String unmetered(String tenant, Estate estate) {
+        return estate.tenants().of(tenant).levels().stream().anyMatch(level -> level.maxDailyCoreHours() != null)
+                ? RandomEstate.UNLIMITED_TENANT
+                : tenant;
     }
 
     /** A max_run_s counts in lease time, which may be a little ahead of the holder's clock. */
@@ -91,7 +96,6 @@ final class LeasesOutliveASilence {
         private long renewAt;
         private long until;
         private Object lastAnswer = "";
-        private boolean outOfCoreHours;
 
         Holder(ReplicaGroup home, Query query, long mustLastUntil) {
             this.home = home;
@@ -105,10 +109,8 @@ final class LeasesOutliveASilence {
                 lastAnswer = answer;
                 if (answer instanceof Answer.Recorded recorded
                         && recorded.record().mayRun()) {
-                    Lease lease = requireNonNull(recorded.record().lease());
-                    long remaining = Scheduler.micros(lease.remainingS());
-                    outOfCoreHours |= lease.preempted() != null
-                            && CoreHours.isBudget(lease.preempted().at());
+                    long remaining = Scheduler.micros(
+                            requireNonNull(recorded.record().lease()).remainingS());
                     if (until == 0) {
                         scheduler.after(Scheduler.SECOND, this::look);
                     }
@@ -119,7 +121,7 @@ final class LeasesOutliveASilence {
         }
 
         private void look() {
-            if (scheduler.now() >= mustLastUntil || outOfCoreHours) {
+            if (scheduler.now() >= mustLastUntil) {
                 return;
             }
             if (scheduler.now() > until) {
