@@ -37,6 +37,8 @@ class Handler(BaseHTTPRequestHandler):
         if op in ("complete", "cancel"):
             self.server.ending = op, json.loads(sent)
         speed = {"id": "q", "speed": self.server.speed, "floor": 0, "cores": {}, "valid_s": self.server.valid_s}
+        if self.server.placement is RIGID and speed["speed"] == 0:
+            speed["stop"] = {"reason": "reclaimed", "message": "It was taken back."}
         record = {**usual(op, "q")[1], "placement": self.server.placement, "cost": 0, "threshold": 1}
         body = json.dumps(speed if op == "speed" else record).encode()
         self.send_response_only(200)
