@@ -17,7 +17,9 @@ from collections import Counter
 from pathlib import Path
 
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
-WANTED = re.compile(r"tollgate_(leader_|replica_leads|operation_seconds|operations_total|cell_events|cell_live|group_|shed)")
+WANTED = re.compile(
+    r"tollgate_(leader_|replica_leads|operation_seconds|operations_total|cell_events|cell_live|group_|shed)"
+)
 
 
 def machine() -> Counter[str]:
