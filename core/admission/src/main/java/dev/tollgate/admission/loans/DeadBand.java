@@ -17,15 +17,11 @@ import java.util.function.IntConsumer;
 final class DeadBand {
     static final long PERIOD = Timeline.SECOND;
 
-    /** So many changes in a row are told exactly. A few cost little, and a figure may be the last that its reader hears. */
-    private static final int EXACT_MOVES = 8;
-
     private static final int TOLD = 0;
     private static final int AMOUNT = 1;
     private static final int MOVED_AT = 2;
     private static final int EXACT_UNTIL = 3;
-    private static final int MOVES_IN_A_ROW = 4;
-    private static final int COLUMNS = 5;
+    private static final int COLUMNS = 4;
 
     private final Timeline time;
     private final IntConsumer followAgain;
@@ -76,15 +72,10 @@ final class DeadBand {
         if (hasMoved) {
             rows[row + AMOUNT] = amount;
             rows[row + MOVED_AT] = now;
-            rows[row + MOVES_IN_A_ROW] = isBusy ? rows[row + MOVES_IN_A_ROW] + 1 : 1;
         }
         long before = rows[row + TOLD];
         long told = amount;
-        if (isBusy
-                && rows[row + MOVES_IN_A_ROW] > EXACT_MOVES
-                && band > 0
-                && amount > 0
-                && now >= rows[row + EXACT_UNTIL]) {
+        if (isBusy && band > 0 && amount > 0 && now >= rows[row + EXACT_UNTIL]) {
             boolean holds = before > 0 && before <= amount && amount - before <= band;
             told = holds ? before : Math.max(1, amount - band / 2);
         }

@@ -61,20 +61,9 @@ class DeadBandTest {
         assertThat(figures.told(0)).isEqualTo(amount);
     }
 
-    @Test
-    void soAreAFewInARow() {
-        for (int change = 0; change < 7; change++) {
-            amount += 3;
-            follow(BAND);
-            assertThat(figures.told(0)).isEqualTo(amount);
-        }
-    }
-
     private void loosen() {
-        for (int change = 0; change < 9; change++) {
-            amount--;
-            follow(BAND);
-        }
+        amount--;
+        follow(BAND);
         assertThat(figures.told(0)).isLessThan(amount);
     }
 
