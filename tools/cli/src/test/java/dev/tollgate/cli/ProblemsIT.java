@@ -100,6 +100,8 @@ class ProblemsIT {
         admit("from-west@a", "d", 20);
         admit("from-east@d", "b", 30);
         awaitView(view -> named(view.get("resources"), "d").get("reserved").asLong() == 95_000);
+        // That view asks both cells. What one has heard of the other is exact only 3 s later, and no view shows it yet.
+        Thread.sleep(5000);
         Launch.onCluster(folder, "wan", "cut", "d", "e", "f").expect(0);
 
         JsonNode view = awaitView(
