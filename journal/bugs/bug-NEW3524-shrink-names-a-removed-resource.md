@@ -1,0 +1,17 @@
+# NEW3524. A query cannot shrink its share of a resource that no site lists any more
+
+Status: open
+
+It was found by a tester that was a model, on real processes. The manual says that a shrink is admitted however sites have changed, and lists all that can refuse one.
+
+**To repeat it.**
+
+1. Give the sites `resources: {nvme: 10}`, and admit a query with 1 core and 9.5 `nvme`.
+2. Remove `nvme` from every site. The query keeps its 9.5.
+3. Replace it with a query of 0.5 cores and 4 `nvme` at the same site.
+
+The answer is 400: "names the resource 'nvme', which no site has". If any other site still lists `nvme`, the same replacement is admitted. The old query stays held either way.
+
+**Likely cause.** `Estate.checkResources` checks every undecided query against the present topology's names, before anything asks whether it is a shrink.
+
+**To avoid it,** keep the name at one site until its queries have ended.
