@@ -34,7 +34,11 @@ public final class Holder {
     }
 
     public static Query unnamed(Query query) {
+        if (!isNamed(query)) {
+            return query;
+        }
         Map<String, String> labels = new HashMap<>(query.labels());
-        return labels.remove(LABEL) == null ? query : query.withLabels(labels);
+        labels.remove(LABEL);
+        return query.withLabels(labels);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.replica;
 
+import dev.tollgate.admission.requests.Screening;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -26,7 +27,11 @@ final class Inbox {
     private static final long GIVEN_UP_AFTER_MS = 2000;
 
     /** A request, and where its answer goes. */
-    record Call(Request request, Consumer<Answer> reply) {}
+    record Call(Request request, @Nullable Screening screening, Consumer<Answer> reply) {
+        Call(Request request, Consumer<Answer> reply) {
+            this(request, null, reply);
+        }
+    }
 
     private record Queued(Call call, @Nullable String countedFor, long sinceMs) {}
 

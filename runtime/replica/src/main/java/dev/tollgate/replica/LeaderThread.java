@@ -1,5 +1,7 @@
 package dev.tollgate.replica;
 
+import dev.tollgate.model.Estate;
+import dev.tollgate.admission.requests.Screening;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -92,6 +94,9 @@ final class LeaderThread implements AutoCloseable {
     private volatile boolean resting;
 
     private volatile Set<String> shedTenants = Set.of();
+    /** The leader's, as of its last turn. */
+    private volatile @Nullable Estate estate;
+
     private long lastEpoch = NO_EPOCH;
     private long reopenAtMicros;
     private int faults;
@@ -140,7 +145,8 @@ final class LeaderThread implements AutoCloseable {
         if (request instanceof Request.Submit submit) {
             consensus.history().expect(submit.query().id());
         }
-        return inbox.offer(new Inbox.Call(request, reply));
+        Estate known = estate;
+        return inbox.offer(new Inbox.Call(request, known == null ? null : Screening.of(request, known), reply));
     }
 
     void receive(Message message) {
@@ -267,6 +273,7 @@ final class LeaderThread implements AutoCloseable {
         long due = serving.advance(nowMicros(), System.currentTimeMillis());
         replies.flush();
         shedTenants = serving.overloadedTenants();
+        estate = serving.estate();
         return due;
     }
 
@@ -280,7 +287,7 @@ final class LeaderThread implements AutoCloseable {
             }
         };
         try {
-            serving.request(call.request(), reply, nowMicros());
+            serving.request(call.request(), call.screening(), reply, nowMicros());
         } catch (RuntimeException fault) {
             // Each try ends an epoch, so in the end the caller gets an answer that nobody tries again.
             reply.accept(recentFaults() + 1 < MOST_FAULTS ? Answer.RESIGNED : FAILED);

@@ -42,7 +42,7 @@ public final class Jurisdiction {
         this.rollbacks = rollbacks;
     }
 
-    public @Nullable Answer obstacle(Request request) {
+    public @Nullable Answer obstacle(Request request, Screening screening) {
         LedgerView view = states.ledger();
         // Its fence is not enough. Lease time stood still while it was away, so old leases seem to have time left.
         if (request instanceof Request.OfId && outbox.isReplaced()) {
@@ -67,7 +67,7 @@ public final class Jurisdiction {
         if (request instanceof Request.OfId && !view.fenced(view.cell()) && graceLeftS(view, outbox) <= 0) {
             return NO_GRACE;
         }
-        return request instanceof Request.OfId about ? obstacle(about.id(), view) : null;
+        return request instanceof Request.OfId about ? obstacle(about.id(), screening.home(), view) : null;
     }
 
     /** A cell with no archive cannot be restored, and so needs no grace. */
@@ -75,9 +75,9 @@ public final class Jurisdiction {
         return view.progress().archived() == null ? Double.POSITIVE_INFINITY : outbox.graceLeftS();
     }
 
-    private static @Nullable Answer obstacle(String id, LedgerView view) {
+    private static @Nullable Answer obstacle(String id, int home, LedgerView view) {
         Estate estate = view.estate();
-        if (!estate.knowsHomeOf(id) || estate.homeOf(id) != view.cell()) {
+        if (home != view.cell()) {
             String why = "The cell that was asked is not the ID's home in version "
                     + estate.charter().version() + ".";
             return new Answer.Misdirected(why);

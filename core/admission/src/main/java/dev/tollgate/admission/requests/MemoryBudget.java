@@ -62,8 +62,8 @@ public final class MemoryBudget {
     /** False if its tenant has had its share. */
     public boolean tryAdd(Attempt attempt) {
         Pool pool = attempt.mayWait() ? waiting : prompt;
-        String tenant = attempt.query.tenant();
-        long excess = excess(attempt.query);
+        String tenant = attempt.tenant;
+        long excess = Math.max(0, attempt.footprint - ORDINARY_BYTES);
         if (!fitsBesideLeases(attempt, ORDINARY_BYTES + excess) || !pool.queries.tryTake(tenant, 1)) {
             return false;
         }
@@ -78,23 +78,23 @@ public final class MemoryBudget {
 
     void remove(Attempt attempt) {
         Pool pool = attempt.mayWait() ? waiting : prompt;
-        pool.queries.giveBack(attempt.query.tenant(), 1);
+        pool.queries.giveBack(attempt.tenant, 1);
         long excess = attempt.bytes - ORDINARY_BYTES;
         if (excess > 0) {
-            pool.excessBytes.giveBack(attempt.query.tenant(), excess);
+            pool.excessBytes.giveBack(attempt.tenant, excess);
         }
-        count(attempt.query.tenant(), -attempt.bytes);
+        count(attempt.tenant, -attempt.bytes);
     }
 
     /** A tenant's replacements have a share of their own, so that one that has had its first can still resize. A quote needs none. */
     private boolean fitsBesideLeases(Attempt attempt, long bytes) {
-        String tenant = attempt.query.tenant();
+        String tenant = attempt.tenant;
         long replacedBytes = bytesOfReplacedLeases.getAsLong();
         long held = attempt.isQuote
                 ? 0
                 : leases.bytesOf(tenant) + endedBytesOf.applyAsLong(tenant) + undecidedBytesOf.getOrDefault(tenant, 0L);
         long left = leases.freeBytes() - replacedBytes - undecidedBytes - bytes;
-        if (attempt.query.replaces() == null || attempt.isQuote) {
+        if (!attempt.replaces || attempt.isQuote) {
             return held + bytes <= FairShare.HELD_PER_FREE * left;
         }
         return replacedBytesOf.applyAsLong(tenant) + bytes <= FairShare.HELD_PER_FREE * left
@@ -104,9 +104,5 @@ public final class MemoryBudget {
     private void count(String tenant, long bytes) {
         undecidedBytes += bytes;
         undecidedBytesOf.merge(tenant, bytes, (held, more) -> held + more == 0 ? null : held + more);
-    }
-
-    private static long excess(Query query) {
-        return Math.max(0, Footprint.of(query) - ORDINARY_BYTES);
     }
 }

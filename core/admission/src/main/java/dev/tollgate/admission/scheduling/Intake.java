@@ -266,10 +266,10 @@ public final class Intake {
     }
 
     private Lane laneOf(Attempt attempt) {
-        Lane lane = lanes.get(attempt.query.tenant());
+        Lane lane = lanes.get(attempt.tenant);
         if (lane == null) {
             lane = new Lane(lanesMade++, virtualTime);
-            lanes.put(attempt.query.tenant(), lane);
+            lanes.put(attempt.tenant, lane);
         }
         return lane;
     }

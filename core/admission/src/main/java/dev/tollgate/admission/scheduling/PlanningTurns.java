@@ -9,7 +9,7 @@ import dev.tollgate.admission.waiting.Rank;
 import dev.tollgate.admission.waiting.WaitingRoom;
 import dev.tollgate.placement.Verdict;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -29,8 +29,7 @@ public final class PlanningTurns {
     /** Fewer queries than this are planned in the order in which they came. */
     private static final int CROWD = 8;
 
-    /** Of a crowd that comes together, those that take least for their value have the room first. */
-    private static final Comparator<Attempt> LEAST_BULKY = Comparator.comparing(Rank::onArrival);
+    private record Ranked(Rank rank, Attempt attempt) {}
 
     private final LeaderContext context;
     private final Timeline time;
@@ -167,7 +166,7 @@ public final class PlanningTurns {
         List<Attempt> due = intake.takeTurn(round);
         due.removeIf(attempt -> attempt.is(DONE));
         if (due.size() >= CROWD) {
-            due.sort(LEAST_BULKY);
+            sortLeastBulkyFirst(due);
         }
         if (handsOver && due.stream().anyMatch(Drafts::mayHoldRoom)) {
             // No query behind one of these could be drafted.
@@ -185,6 +184,16 @@ public final class PlanningTurns {
             load.began(handsOver ? context.outbox().stopwatch() - before : 0);
         } else {
             planArrivals(due, progressed, turnEnds);
+        }
+    }
+
+    /** Of a crowd that comes together, those that take least for their value have the room first. */
+    private static void sortLeastBulkyFirst(List<Attempt> crowd) {
+        Ranked[] ranked = new Ranked[crowd.size()];
+        Arrays.setAll(ranked, place -> new Ranked(Rank.onArrival(crowd.get(place)), crowd.get(place)));
+        Arrays.sort(ranked, (one, other) -> one.rank.compareTo(other.rank));
+        for (int place = 0; place < ranked.length; place++) {
+            crowd.set(place, ranked[place].attempt);
         }
     }
 

@@ -183,7 +183,11 @@ public final class Proposals {
     }
 
     /** An admission weighs one more for each part. */
-    public static int weight(Query query) {
-        return 1 + query.inputs().size() + query.labels().size() + (int) (Footprint.of(query) >> 10);
+    public static int weight(Query query, long footprint) {
+        return 1 + query.inputs().size() + query.labels().size() + (int) (footprint >> 10);
+    }
+
+    private static int weight(Query query) {
+        return weight(query, Footprint.of(query));
     }
 }

@@ -132,7 +132,7 @@ final class RunningQueries {
     void add(Attempt attempt, Claims claims) {
         double work = Rank.workOf(attempt.cores, attempt.expectedS);
         long end = endIn(attempt.expectedS);
-        add(attempt.query.id(), new Running(attempt.query.tenant(), attempt.value, work, claims, end));
+        add(attempt.id, new Running(attempt.tenant, attempt.value, work, claims, end));
     }
 
     private void add(String id, Running query) {
@@ -218,7 +218,7 @@ final class RunningQueries {
                 int resource = states.estate().resourceIndex(blocker.resource());
                 Work work = resource == Estate.NONE
                         ? null
-                        : useOf(resource).byTenant.get(attempt.query.tenant());
+                        : useOf(resource).byTenant.get(attempt.tenant);
                 running = work == null ? running : Math.max(running, work.coreS);
             }
         }

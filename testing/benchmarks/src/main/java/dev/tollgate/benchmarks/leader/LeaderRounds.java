@@ -1,5 +1,8 @@
 package dev.tollgate.benchmarks.leader;
 
+import java.util.stream.IntStream;
+import dev.tollgate.model.Estate;
+import dev.tollgate.admission.requests.Screening;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Answer;
@@ -55,6 +58,7 @@ public final class LeaderRounds implements Outbox, Agent.Network {
     private final PlannerPool planners;
     private final Ledger ledger;
     private final Leader leader;
+    private final Estate estate;
     private final Thread leading = Thread.currentThread();
     private final Queue<Runnable> inputs = new ConcurrentLinkedQueue<>();
     private final List<Message.Echo> echoes = new ArrayList<>();
@@ -77,6 +81,7 @@ public final class LeaderRounds implements Outbox, Agent.Network {
         ledger = new Ledger(Snapshot.founding(config, 0), new MemoryHistory());
         Applied opening = requireNonNull(ledger.apply(Batch.opening(1, System.currentTimeMillis())));
         leader = new Leader(opening, "leader", id -> null, Policies.named("tollgate"), this, stopwatch());
+        estate = leader.estate();
     }
 
     public static void main(String[] args) {
@@ -158,8 +163,10 @@ public final class LeaderRounds implements Outbox, Agent.Network {
         if (batch.isEmpty()) {
             then.accept(answers);
         }
-        input(() -> batch.forEach(request -> leader.request(
-                request,
+        List<Screening> screenings = batch.stream().map(request -> Screening.of(request, estate)).toList();
+        input(() -> IntStream.range(0, batch.size()).forEach(place -> leader.request(
+                batch.get(place),
+                screenings.get(place),
                 answer -> {
                     answers.add(answer);
                     if (answers.size() == batch.size()) {
