@@ -1,10 +1,10 @@
 package dev.tollgate.admission;
 
-import dev.tollgate.admission.attempts.Bulk;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.admission.attempts.Attempt;
+import dev.tollgate.admission.attempts.Bulk;
 import dev.tollgate.admission.attempts.Urgency;
 import dev.tollgate.admission.scheduling.Drafts;
 import dev.tollgate.admission.scheduling.Intake;
@@ -81,7 +81,15 @@ class DraftsTest implements Outbox {
         Urgency late = new Urgency(-35_000_000, 40, 10, 10, 10);
         List<Attempt> due = queue(50, 1).stream()
                 .map(one -> new Attempt(
-                        one.query.withFinishWithinS(40.0), Bulk.of(one.query), 1, 40, late.submittedAt(), 0, false, late, false))
+                        one.query.withFinishWithinS(40.0),
+                        Bulk.of(one.query),
+                        1,
+                        40,
+                        late.submittedAt(),
+                        0,
+                        false,
+                        late,
+                        false))
                 .toList();
         assertThat(drafts.make(due, Intake.TURN)).isTrue();
         assertThat(drafts.standing(1)).isNull();

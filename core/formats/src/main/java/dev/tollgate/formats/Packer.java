@@ -168,7 +168,7 @@ public final class Packer {
         }
     }
 
-    void writeTo(JsonGenerator out) throws IOException {
+    public void writeTo(JsonGenerator out) throws IOException {
         out.writeBinary(bytes, 0, size);
     }
 

@@ -1,9 +1,9 @@
 package dev.tollgate.replica;
 
-import dev.tollgate.admission.requests.Screening;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
+import dev.tollgate.admission.requests.Screening;
 import dev.tollgate.admission.state.FairShare;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.transport.Shed;

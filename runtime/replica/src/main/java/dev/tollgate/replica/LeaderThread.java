@@ -1,14 +1,14 @@
 package dev.tollgate.replica;
 
-import dev.tollgate.model.Estate;
-import dev.tollgate.admission.requests.Screening;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.leader.Leader;
+import dev.tollgate.admission.requests.Screening;
 import dev.tollgate.clock.BootClock;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.model.Estate;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.replica.store.Threads;

@@ -16,11 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param bulk null unless it is a submit
  * @param fault why the estate cannot take that submit's query as a new one
  */
-public record Screening(
-        Estate estate,
-        int home,
-        @Nullable Bulk bulk,
-        Answer.@Nullable Invalid fault) {
+public record Screening(Estate estate, int home, @Nullable Bulk bulk, Answer.@Nullable Invalid fault) {
 
     /** Any thread may call it. */
     public static Screening of(Request request, Estate estate) {

@@ -240,13 +240,14 @@ final class CellRoute {
     /** Ends the calls whose time is up, and sends again those that were lost or went to a former leader. */
     synchronized void sweep() {
         Set<Connection<Packet>> awaited = new HashSet<>();
+        long nowMs = Monotonic.millis();
         for (Call call : calls.values()) {
             Connection<Packet> via = call.via;
             if (via != null && via.closed()) {
                 park(call);
             }
             String target = leader;
-            if (call.deadline.passed()) {
+            if (nowMs >= call.deadline.giveUpAtMs()) {
                 giveUp(call);
             } else if (call.isDeserted()) {
                 shed.add(Shed.CALLER_GONE);

@@ -1,5 +1,7 @@
 package dev.tollgate.server.routing;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The packed form of the packets that every query causes. Smile spells out five nested objects with their names for each,
  * which costs more than planning the query. Here a packet is its kind, its content, the rest of its envelope, and its header.
+ * The packets of a batch differ only in their contents and their calls' numbers, so the rest is left out if it repeats.
+ * One instance writes, or reads, one frame.
  */
 final class PackedPackets {
     private static final RecordLayout<Packet.Header> HEADER = RecordLayout.of(Packet.Header.class);
@@ -30,6 +34,10 @@ final class PackedPackets {
     private static final RecordLayout<Decision.Admission> ADMISSION =
             RecordLayout.without(Decision.Admission.class, "id", "placement");
     private static final RecordLayout<Decision.Rejection> REJECTION = RecordLayout.of(Decision.Rejection.class);
+
+    private static final int SAME_HEADER = 1;
+    private static final int SAME_REST = 2;
+    private static final int FLAG_BITS = 2;
 
     /** A kind is sent as its place here, so a new one goes at the end. */
     private static final Kind<?>[] KINDS = {
@@ -55,28 +63,64 @@ final class PackedPackets {
         }
     }
 
-    private PackedPackets() {}
+    private final Packer out = new Packer();
+    private Packet.@Nullable Header lastHeader;
+    private @Nullable Envelope last;
 
-    /** Null for a packet of another kind. */
-    static byte @Nullable [] pack(Packet.Header header, Envelope envelope) {
+    /** Null for a packet of another kind. The bytes last until the next call. */
+    @Nullable
+    Packer pack(Packet.Header header, Envelope envelope) {
         Object content = contentOf(envelope);
-        for (int kind = 0; kind < KINDS.length; kind++) {
-            if (KINDS[kind].type.isInstance(content)) {
-                Packer out = new Packer();
-                out.count(kind);
-                KINDS[kind].write(out, content);
-                writeRest(out, envelope);
-                HEADER.write(out, header);
-                return out.toBytes();
+        int kind = 0;
+        while (!KINDS[kind].type.isInstance(content)) {
+            if (++kind == KINDS.length) {
+                return null;
             }
         }
-        return null;
+        boolean sameHeader = header.equals(lastHeader);
+        boolean sameRest = envelope.equals(likeTheLast(callOf(envelope), content));
+        out.clear();
+        out.count(kind << FLAG_BITS | (sameHeader ? SAME_HEADER : 0) | (sameRest ? SAME_REST : 0));
+        KINDS[kind].write(out, content);
+        if (!(envelope instanceof Envelope.Tell)) {
+            out.count(callOf(envelope));
+        }
+        if (!sameRest) {
+            writeRest(out, envelope);
+        }
+        if (!sameHeader) {
+            HEADER.write(out, header);
+        }
+        lastHeader = header;
+        last = envelope;
+        return out;
     }
 
-    static Packet unpack(byte[] bytes) {
+    Packet unpack(byte[] bytes) {
         Unpacker in = new Unpacker(bytes, 0);
-        Envelope envelope = readRest(in, KINDS[(int) in.count()].reader.apply(in));
-        return new Packet(HEADER.read(in), envelope, true);
+        int start = (int) in.count();
+        Object content = KINDS[start >>> FLAG_BITS].reader.apply(in);
+        long call = content instanceof Message ? 0 : in.count();
+        last = (start & SAME_REST) != 0 ? likeTheLast(call, content) : readRest(in, call, content);
+        lastHeader = (start & SAME_HEADER) != 0 ? lastHeader : HEADER.read(in);
+        return new Packet(requireNonNull(lastHeader), requireNonNull(last), true);
+    }
+
+    /** Null unless the last envelope could carry that content. */
+    private @Nullable Envelope likeTheLast(long call, Object content) {
+        if (last instanceof Envelope.Ask ask && content instanceof Request request) {
+            return new Envelope.Ask(
+                    ask.cell(), call, request, null, ask.seen(), ask.featureLevel(), ask.tellIfItWaits());
+        }
+        return last instanceof Envelope.Reply reply && content instanceof Answer answer
+                ? new Envelope.Reply(reply.cell(), call, answer, null, reply.committed(), reply.inForce())
+                : null;
+    }
+
+    private static long callOf(Envelope envelope) {
+        return envelope instanceof Envelope.Ask ask
+                ? ask.call()
+                : envelope instanceof Envelope.Reply reply ? reply.call() : 0;
     }
 
     private static Object contentOf(Envelope envelope) {
@@ -91,21 +135,18 @@ final class PackedPackets {
     private static void writeRest(Packer out, Envelope envelope) {
         if (envelope instanceof Envelope.Ask ask) {
             out.count(ask.cell());
-            out.count(ask.call());
             ASK.write(out, ask);
         } else if (envelope instanceof Envelope.Reply reply) {
             out.count(reply.cell());
-            out.count(reply.call());
             REPLY.write(out, reply);
         }
     }
 
-    private static Envelope readRest(Unpacker in, Object content) {
+    private static Envelope readRest(Unpacker in, long call, Object content) {
         if (content instanceof Message message) {
             return new Envelope.Tell(message);
         }
         int cell = (int) in.count();
-        long call = in.count();
         return content instanceof Request
                 ? ASK.read(in, cell, call, content, null)
                 : REPLY.read(in, cell, call, content);

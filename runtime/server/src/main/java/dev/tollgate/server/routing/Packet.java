@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
+import com.fasterxml.jackson.databind.DatabindContext;
 import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -12,6 +13,7 @@ import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.deser.ResolvableDeserializer;
+import dev.tollgate.formats.Packer;
 import dev.tollgate.model.Recipient;
 import java.io.IOException;
 import java.util.Objects;
@@ -44,13 +46,23 @@ public record Packet(@Nullable Header header, Envelope envelope, boolean packed)
         this(new Header(to, from, null), envelope);
     }
 
+    /** Jackson has one context for all the values of a run. */
+    private static PackedPackets frameOf(DatabindContext context) {
+        PackedPackets frame = (PackedPackets) context.getAttribute(PackedPackets.class);
+        if (frame == null) {
+            frame = new PackedPackets();
+            context.setAttribute(PackedPackets.class, frame);
+        }
+        return frame;
+    }
+
     static final class Writer extends JsonSerializer<Packet> {
         @Override
         public void serialize(Packet packet, JsonGenerator out, SerializerProvider provider) throws IOException {
             Header header = packet.header;
-            byte[] bytes = packet.packed && header != null ? PackedPackets.pack(header, packet.envelope) : null;
+            Packer bytes = packet.packed && header != null ? frameOf(provider).pack(header, packet.envelope) : null;
             if (bytes != null) {
-                out.writeBinary(bytes);
+                bytes.writeTo(out);
                 return;
             }
             provider.defaultSerializeValue(
@@ -97,7 +109,7 @@ public record Packet(@Nullable Header header, Envelope envelope, boolean packed)
         @Override
         public Packet deserialize(JsonParser in, DeserializationContext context) throws IOException {
             if (in.hasToken(JsonToken.VALUE_EMBEDDED_OBJECT)) {
-                return PackedPackets.unpack(in.getBinaryValue());
+                return frameOf(context).unpack(in.getBinaryValue());
             }
             Header header = null;
             if (HEADER.equals(in.nextFieldName())) {

@@ -7,11 +7,14 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Binary;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Recipient;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.testing.RandomRecords;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +43,67 @@ class PackedPacketsTest {
             assertThat(arrived.subList(0, packed.size())).isEqualTo(packed);
             assertThat(arrived).last().isEqualTo(new Packet(other.header(), other.envelope()));
         }
+    }
+
+    @Test
+    void packetsThatShareSomeOfTheirFieldsArriveAsTheyLeft() {
+        Random choice = new Random(2);
+        for (int round = 0; round < 100; round++) {
+            List<Packet.Header> headers = List.of(random.next(Packet.Header.class), random.next(Packet.Header.class));
+            Envelope.Commit[] commits = {null, random.next(Envelope.Commit.class), random.next(Envelope.Commit.class)};
+            Envelope.InForce[] inForce = {null, random.next(Envelope.InForce.class)};
+            List<Packet> sent = new ArrayList<>();
+            for (int call = 0; call < 300; call++) {
+                int cell = choice.nextInt(8) / 7;
+                Envelope.Commit commit = commits[Math.max(0, choice.nextInt(9) - 6)];
+                Envelope envelope = switch (choice.nextInt(7)) {
+                    case 0, 1, 2 ->
+                        new Envelope.Ask(
+                                cell,
+                                call,
+                                random.next(Request.Complete.class),
+                                null,
+                                commit,
+                                4 + choice.nextInt(2),
+                                choice.nextBoolean());
+                    case 3, 4, 5 ->
+                        new Envelope.Reply(
+                                cell,
+                                call,
+                                choice.nextInt(5) == 0
+                                        ? random.next(Answer.Unknown.class)
+                                        : random.next(Answer.Recorded.class),
+                                null,
+                                commit,
+                                inForce[choice.nextInt(2)]);
+                    default -> new Envelope.Tell(random.next(Message.Echo.class));
+                };
+                sent.add(new Packet(headers.get(choice.nextInt(4) / 3), envelope, true));
+            }
+
+            List<Packet> arrived = new ArrayList<>();
+            for (ArrayDeque<Packet> queue = new ArrayDeque<>(sent); !queue.isEmpty(); ) {
+                arrived.addAll(Binary.decodeRun(Binary.encodeRun(queue::poll, 20_000), Packet.class));
+            }
+
+            assertThat(arrived)
+                    .map(packet -> List.of(packet.header(), packet.envelope()))
+                    .isEqualTo(sent.stream()
+                            .map(packet -> List.of(packet.header(), packet.envelope()))
+                            .toList());
+        }
+    }
+
+    @Test
+    void aBatchSendsItsAddressOnce() {
+        Packet.Header header = new Packet.Header(Recipient.replica("c".repeat(32), "node", "cell", 7), "agent", null);
+        Envelope.Commit seen = new Envelope.Commit(0, 1, 1_000_000, 1L << 60, 1L << 60);
+        ArrayDeque<Packet> batch = new ArrayDeque<>();
+        for (int call = 0; call < 100; call++) {
+            batch.add(new Packet(header, new Envelope.Ask(0, call, new Request.Renew("q"), null, seen, 5), true));
+        }
+
+        assertThat(Binary.encodeRun(batch::poll, Integer.MAX_VALUE)).hasSizeLessThan(100 * 10);
     }
 
     @Test

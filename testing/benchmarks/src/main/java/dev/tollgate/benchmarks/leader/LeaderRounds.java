@@ -1,8 +1,5 @@
 package dev.tollgate.benchmarks.leader;
 
-import java.util.stream.IntStream;
-import dev.tollgate.model.Estate;
-import dev.tollgate.admission.requests.Screening;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.admission.Answer;
@@ -12,6 +9,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.admission.SideWork;
 import dev.tollgate.admission.leader.Leader;
 import dev.tollgate.admission.liveness.Agent;
+import dev.tollgate.admission.requests.Screening;
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Applied;
@@ -23,6 +21,7 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.Topology;
@@ -41,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.StreamSupport;
 
 /**
@@ -163,17 +163,19 @@ public final class LeaderRounds implements Outbox, Agent.Network {
         if (batch.isEmpty()) {
             then.accept(answers);
         }
-        List<Screening> screenings = batch.stream().map(request -> Screening.of(request, estate)).toList();
-        input(() -> IntStream.range(0, batch.size()).forEach(place -> leader.request(
-                batch.get(place),
-                screenings.get(place),
-                answer -> {
-                    answers.add(answer);
-                    if (answers.size() == batch.size()) {
-                        clients.execute(() -> then.accept(answers));
-                    }
-                },
-                stopwatch())));
+        List<Screening> screenings =
+                batch.stream().map(request -> Screening.of(request, estate)).toList();
+        input(() -> IntStream.range(0, batch.size())
+                .forEach(place -> leader.request(
+                        batch.get(place),
+                        screenings.get(place),
+                        answer -> {
+                            answers.add(answer);
+                            if (answers.size() == batch.size()) {
+                                clients.execute(() -> then.accept(answers));
+                            }
+                        },
+                        stopwatch())));
     }
 
     private void input(Runnable input) {
