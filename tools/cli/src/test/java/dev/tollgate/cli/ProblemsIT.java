@@ -100,8 +100,8 @@ class ProblemsIT {
         admit("from-west@a", "d", 20);
         admit("from-east@d", "b", 30);
         awaitView(view -> named(view.get("resources"), "d").get("reserved").asLong() == 95_000);
-        // That view asks both cells. What one has heard of the other is exact only 3 s later, and no view shows it yet.
-        Thread.sleep(5000);
+        // That view asks both cells, but a quote goes by what this one has heard.
+        Poll.await(Duration.ofSeconds(60), () -> quote("d", 50).at("/blocked_by/0/free").asLong() == 5_000);
         Launch.onCluster(folder, "wan", "cut", "d", "e", "f").expect(0);
 
         JsonNode view = awaitView(
@@ -164,11 +164,19 @@ class ProblemsIT {
     }
 
     private static JsonNode submit(String id, String site, int cores, int waitS) throws Exception {
+        return call(HttpRequest.newBuilder(URI.create(url + "/v1/queries/" + id + "?timeout_s=90"))
+                .PUT(query(site, cores, waitS)));
+    }
+
+    private static JsonNode quote(String site, int cores) throws Exception {
+        return call(HttpRequest.newBuilder(URI.create(url + "/v1/quote")).POST(query(site, cores, 0)));
+    }
+
+    private static HttpRequest.BodyPublisher query(String site, int cores, int waitS) {
         String query = """
                 {"duration_s": 600, "lease_s": 600, "value": 1e9, "max_wait_s": %3$d,
                  "inputs": [{"sites": ["%1$s"], "allowed_sites": ["%1$s"], "gb": 0, "cores": %2$d}]}""";
-        return call(HttpRequest.newBuilder(URI.create(url + "/v1/queries/" + id + "?timeout_s=90"))
-                .PUT(HttpRequest.BodyPublishers.ofString(query.formatted(site, cores, waitS))));
+        return HttpRequest.BodyPublishers.ofString(query.formatted(site, cores, waitS));
     }
 
     private static void awaitProblems(String... expected) throws Exception {
