@@ -15,12 +15,17 @@ import org.junit.jupiter.api.Test;
 
 /** The seeds that have tours and budgets of core-hours, and bugs that are planted in them. */
 class TourAndCoreHourSeedsTest {
+    /** Few seeds stop a query for its budget, and any change to the core changes which. So seeds run until one has. */
     @Test
     void toursAreWalkedAndBudgetsAreSpentThroughFaults() {
-        Campaign campaign = Campaign.run(RandomTours.FIRST_SEED, 20, 2, done -> {});
-        assertThat(campaign.failures()).isEmpty();
-        assertThat(campaign.counts().get(Chronicle.TOUR)).isGreaterThan(100);
-        assertThat(campaign.counts().get(Chronicle.OUT_OF_CORE_HOURS)).isPositive();
+        boolean stopped = false;
+        for (int done = 0; !stopped && done < 120; done += 20) {
+            Campaign campaign = Campaign.run(RandomTours.FIRST_SEED + done, 20, 2, count -> {});
+            assertThat(campaign.failures()).isEmpty();
+            assertThat(campaign.counts().get(Chronicle.TOUR)).isGreaterThan(100);
+            stopped = campaign.counts().containsKey(Chronicle.OUT_OF_CORE_HOURS);
+        }
+        assertThat(stopped).isTrue();
     }
 
     @Test
