@@ -56,6 +56,8 @@ class ChangesWhileSecuringTest {
         return new Topology(
                 List.of(new Site("a", "r", 1, cores)),
                 List.of(),
-                List.of(TenantLimit.named("other").guaranteedCores(Map.of("a", 0.25)).build()));
+                List.of(TenantLimit.named("other")
+                        .guaranteedCores(Map.of("a", 0.25))
+                        .build()));
     }
 }

@@ -101,7 +101,9 @@ class ProblemsIT {
         admit("from-east@d", "b", 30);
         awaitView(view -> named(view.get("resources"), "d").get("reserved").asLong() == 95_000);
         // That view asks both cells, but a quote goes by what this one has heard.
-        Poll.await(Duration.ofSeconds(60), () -> quote("d", 50).at("/blocked_by/0/free").asLong() == 5_000);
+        Poll.await(
+                Duration.ofSeconds(60),
+                () -> quote("d", 50).at("/blocked_by/0/free").asLong() == 5_000);
         Launch.onCluster(folder, "wan", "cut", "d", "e", "f").expect(0);
 
         JsonNode view = awaitView(
@@ -168,7 +170,7 @@ class ProblemsIT {
                 .PUT(query(site, cores, waitS)));
     }
 
-    private static JsonNode quote(String site, int cores) throws Exception {
+    private static JsonNode quote(String site, int cores) throws IOException, InterruptedException {
         return call(HttpRequest.newBuilder(URI.create(url + "/v1/quote")).POST(query(site, cores, 0)));
     }
 
