@@ -74,7 +74,7 @@ class FailedPlansTest implements Outbox, Pipeline.Listener {
     }
 
     @Override
-    public void decided(Outcome.Found found) {}
+    public void decided(Attempt decided, Outcome.Found found) {}
 
     @Override
     public void propose(Batch batch) {}
