@@ -12,6 +12,7 @@ import dev.tollgate.admission.Tracer;
 import dev.tollgate.admission.Tracer.Phase;
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
 import java.util.ArrayDeque;
@@ -148,7 +149,9 @@ final class StandInClients {
                 tally.refusedValue += query.value();
                 tally.count("refused " + rejection.reason(), 1);
             } else {
-                tally.usd += ((Decision.Admission) decision).placement().usd();
+                Placement placement = ((Decision.Admission) decision).placement();
+                life.quickestProof = world.quickestProof(cell.index, placement);
+                tally.usd += placement.usd();
                 tally.admittedWork += query.cores() * runsS;
             }
         }

@@ -2,11 +2,13 @@ package dev.tollgate.benchmarks.scale;
 
 import static dev.tollgate.benchmarks.scale.StandInSettings.MS;
 
+import dev.tollgate.admission.liveness.ProofOfLife;
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Link;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
@@ -103,6 +105,16 @@ final class StandInEstate {
             case 2 -> 70 * MS;
             default -> 75 * MS;
         };
+    }
+
+    long quickestProof(int cell, Placement placement) {
+        long slowest = 0;
+        for (int needed : ProofOfLife.neededBy(placement, estate)) {
+            int from = estate.cellOfSite(estate.resource(needed).from());
+            int to = estate.cellOfSite(estate.resource(needed).to());
+            slowest = Math.max(slowest, delay(cell, from) + delay(from, to) + delay(to, cell));
+        }
+        return slowest;
     }
 
     /** As {@code bench --listed-tenants} picks them. */

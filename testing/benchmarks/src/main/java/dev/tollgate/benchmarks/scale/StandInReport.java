@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.tollgate.admission.Tracer.Phase;
+import dev.tollgate.admission.Tracer.Step;
 import dev.tollgate.benchmarks.scale.Tally.Life;
 import dev.tollgate.model.Estate;
 import java.util.Collections;
@@ -51,6 +52,7 @@ final class StandInReport {
         counts();
         waits("the busiest cell", busiest.lives);
         waits("the estate", all.lives);
+        distances();
         if (settings.lossAt != NEVER) {
             recovery();
         }
@@ -102,6 +104,30 @@ final class StandInReport {
                 100.0 * lives.stream().filter(life -> life.awaitedLoan).count() / lives.size(),
                 ms(queued, 0.5),
                 ms(queued, 0.99));
+    }
+
+    private void distances() {
+        line("%nAdmissions that met only probes, by their quickest proof in ms: share, and the wait beyond it: mean, p50, p99");
+        all.lives.stream()
+                .filter(life -> life.quickestProof > 0 && life.worst == Step.BOOKED)
+                .collect(groupingBy(life -> life.quickestProof < 3 * MS ? 0 : life.quickestProof / (10 * MS) * 10 + 10, TreeMap::new, toList()))
+                .forEach((band, lives) -> {
+                    List<Long> beyond = lives.stream().map(life -> life.wait - life.quickestProof).toList();
+                    line(
+                            "  under %3d %6.2f%% %7.1f %7.1f %7.1f",
+                            Math.max(3, band),
+                            100.0 * lives.size() / all.lives.size(),
+                            beyond.stream().mapToLong(Long::longValue).average().orElse(0) / MS,
+                            ms(beyond, 0.5),
+                            ms(beyond, 0.99));
+                });
+        line(
+                "PROBES each second: %.0f from leaders, %.0f between agents, %.0f echoes; the estate's p50 %.1f, p99 %.1f ms",
+                all.of("probes out") / seconds,
+                all.of("crossings") / seconds,
+                all.of("echoes in") / seconds,
+                waitMs(all.lives, 0.5),
+                waitMs(all.lives, 0.99));
     }
 
     private void recovery() {

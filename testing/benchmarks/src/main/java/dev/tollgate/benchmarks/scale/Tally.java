@@ -13,6 +13,8 @@ final class Tally {
         final long sentAt;
         long firstBookedAt;
         long wait;
+        /** Of an admission, the round trip of its slowest probe, if that went straight and at once. */
+        long quickestProof;
         /** The worst that it met. */
         Tracer.Step worst = Tracer.Step.BOOKED;
 
