@@ -24,8 +24,9 @@ class DrainedSpareTest {
     private CellReservations lastAtA;
 
     DrainedSpareTest() {
-        cell.onProbe = (site, probe) ->
-                lastAtA = site.equals("a") && probe.reservations() != null ? probe.reservations() : lastAtA;
+        cell.onProbe = (site, probe) -> lastAtA = site.equals("a") && probe.reservations() != null
+                ? probe.reports().get(0)
+                : lastAtA;
     }
 
     @ParameterizedTest

@@ -39,7 +39,7 @@ class NeedlessStopsTest {
     void passReportsOn() {
         cell.onProbe = (site, probe) -> {
             if (site.equals("a") && probe.reservations() != null) {
-                agent.hear(probe.reservations(), cell.now());
+                agent.hear(probe.reports().get(0), cell.now());
             }
         };
     }

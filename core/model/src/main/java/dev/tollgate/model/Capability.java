@@ -98,6 +98,9 @@ public enum Capability {
     /** A probe may be passed on from site to site, and one echo then answers for all of them. */
     PROBE_TOURS(FeatureLevel.FIVE),
 
+    /** An agent may probe the sites and links around it for all leaders at once. */
+    PROBE_HUBS(FeatureLevel.FIVE),
+
     /** A topology may list over 1,000 tenants. */
     MANY_TENANTS(FeatureLevel.FIVE),
 

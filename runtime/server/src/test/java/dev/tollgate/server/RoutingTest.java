@@ -205,7 +205,7 @@ class RoutingTest {
         nodes.start(second, "iad-1");
         assertThat(provesLink(1)).isTrue();
         List<Message.Stop> onward = List.of(new Message.Stop("iad", List.of(), null));
-        second.network.sendToSite("fra", new Message.Probe("second", 1, 2, List.of(), null, onward, null));
+        second.network.sendToSite("fra", new Message.Probe("second", 1, 2, List.of(), null, onward, null, null));
 
         Message.Echo echo;
         do {

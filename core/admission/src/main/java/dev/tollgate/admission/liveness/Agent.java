@@ -53,17 +53,7 @@ public final class Agent {
     private void answerOrPassOn(Message.Probe probe, Message.Visit here) {
         List<Message.Stop> onward = probe.onward();
         if (onward == null || onward.isEmpty()) {
-            network.sendToNode(
-                    probe.replyTo(),
-                    new Message.Echo(
-                            probe.epoch(),
-                            probe.nonce(),
-                            site,
-                            site,
-                            here.healthyMillicores(),
-                            here.clock(),
-                            here.workers(),
-                            probe.behind()));
+            network.sendToNode(probe.replyTo(), probe.echo(here, null));
             return;
         }
         List<Message.Visit> behind = new ArrayList<>(requireNonNullElse(probe.behind(), List.of()));
@@ -78,6 +68,7 @@ public final class Agent {
                         next.neighbours(),
                         next.reservations(),
                         onward.subList(1, onward.size()),
-                        behind));
+                        behind,
+                        null));
     }
 }

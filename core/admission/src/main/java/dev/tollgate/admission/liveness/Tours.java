@@ -18,15 +18,13 @@ final class Tours {
     /** A tour carries a report for each stop, and is lost with any of them. */
     private static final int MOST_STOPS = 24;
 
-    /** What an agent is taken to need to pass a probe on. */
-    private static final long AT_EACH_STOP = Timeline.MILLISECOND / 2;
-
     /**
      * @param delay how much later the tour is there than a probe of its own would be
      * @param crossings the wanted links from there that no tour takes
      */
     record Stop(Watch site, long delay, List<Watch> crossings) {}
 
+    private final Rounds.Lane lane;
     private final IntFunction<Watch> sites;
     private final long nonce;
     private final long now;
@@ -38,7 +36,8 @@ final class Tours {
 
     private final List<List<Stop>> tours = new ArrayList<>();
 
-    private Tours(IntFunction<Watch> sites, long nonce, long now, long slack) {
+    private Tours(Rounds.Lane lane, IntFunction<Watch> sites, long nonce, long now, long slack) {
+        this.lane = lane;
         this.sites = sites;
         this.nonce = nonce;
         this.now = now;
@@ -50,8 +49,9 @@ final class Tours {
      *
      * @param slack by how much an echo may come later than it would have
      */
-    static List<List<Stop>> through(List<Watch> wanted, IntFunction<Watch> sites, long nonce, long now, long slack) {
-        Tours round = new Tours(sites, nonce, now, slack);
+    static List<List<Stop>> through(
+            Rounds.Lane lane, List<Watch> wanted, IntFunction<Watch> sites, long nonce, long now, long slack) {
+        Tours round = new Tours(lane, sites, nonce, now, slack);
         for (Watch watch : wanted) {
             if (watch.isPrompt(now) && sites.apply(watch.from).isPrompt(now)) {
                 round.unvisited.set(watch.from);
@@ -104,7 +104,7 @@ final class Tours {
         Watch best = null;
         int bestWorth = 0;
         for (Watch link : site.links) {
-            int worth = (link.wanted ? 4 : 0) + (unvisited.get(link.to) ? 2 : 0);
+            int worth = (link.isWantedIn(lane) ? 4 : 0) + (unvisited.get(link.to) ? 2 : 0);
             if (worth >= bestWorth && mayTake(link, timeLeft)) {
                 worth += leadsOn(link, timeLeft - timeOver(link)) ? 1 : 0;
                 best = worth > bestWorth ? link : best;
@@ -119,13 +119,13 @@ final class Tours {
         Watch end = sites.apply(link.to);
         return link.isPrompt(now)
                 && end.isPrompt(now)
-                && (link.wanted || now - link.provenNonce < 2 * Attention.REFRESH)
+                && (link.isWantedIn(lane) || now - link.provenNonce < 2 * Attention.REFRESH)
                 && timeOver(link) + end.fastestEcho / 2 <= timeLeft;
     }
 
     private boolean leadsOn(Watch link, long timeLeft) {
         for (Watch next : sites.apply(link.to).links) {
-            if (next.wanted && mayTake(next, timeLeft)) {
+            if (next.isWantedIn(lane) && mayTake(next, timeLeft)) {
                 return true;
             }
         }
@@ -133,13 +133,12 @@ final class Tours {
     }
 
     private long timeOver(Watch link) {
-        long toAndFromItsEnds = (sites.apply(link.from).fastestEcho + sites.apply(link.to).fastestEcho) / 2;
-        return Math.max(0, link.fastestEcho - toAndFromItsEnds) + AT_EACH_STOP;
+        return link.timeOver(sites.apply(link.from), sites.apply(link.to));
     }
 
     private void addCrossings(Stop stop) {
         for (Watch link : stop.site.links) {
-            if (link.wanted && link.isPrompt(now) && stop.delay <= slackOf(link)) {
+            if (link.isWantedIn(lane) && link.isPrompt(now) && stop.delay <= slackOf(link)) {
                 link.sentOnTour(nonce, now);
                 stop.crossings.add(link);
             }

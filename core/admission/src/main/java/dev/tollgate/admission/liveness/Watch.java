@@ -8,11 +8,20 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a leader has asked of one site or directed link, and what has come back. */
 final class Watch {
     /** An echo that is later than the fastest by this much may have been lost with its tour. */
     private static final long TOUR_PATIENCE = 150 * Timeline.MILLISECOND;
+
+    /** What a hub has failed to prove is kept from hubs for this long, and then for twice as long each time. */
+    private static final long SHORTEST_SHUNNING = 500 * Timeline.MILLISECOND;
+
+    private static final long LONGEST_SHUNNING = 64 * Timeline.SECOND;
+
+    /** What an agent is taken to need to pass a probe on. */
+    private static final long AT_EACH_STOP = Timeline.MILLISECOND / 2;
 
     final ResourceState state;
     final boolean isSite;
@@ -28,13 +37,23 @@ final class Watch {
     long sentNonce = Timeline.LONG_AGO;
     long provenNonce = Timeline.LONG_AGO;
     long fastestEcho = Timeline.NEVER;
-    boolean wanted;
+    long awaitedAt = Timeline.LONG_AGO;
+
+    /** Where it waits to be probed. */
+    Rounds.@Nullable Lane lane;
+
+    /** The site that may probe it for this leader. */
+    @Nullable
+    Watch hub;
 
     /** A tour may be lost anywhere on its way, so only probes that were sent straight here count towards a silence. */
     long silentSince = Timeline.NEVER;
 
     private long straightNonce = Timeline.LONG_AGO;
     private long unansweredSince = Timeline.NEVER;
+    private long hubNonce = Timeline.LONG_AGO;
+    private long shunsHubsUntil = Timeline.LONG_AGO;
+    private long shunning = SHORTEST_SHUNNING;
 
     Watch(ResourceState state) {
         this.state = state;
@@ -49,8 +68,13 @@ final class Watch {
         silentSince = Math.min(silentSince, now);
     }
 
+    void sentByHub(long nonce, long now) {
+        sentOnTour(nonce, now);
+        hubNonce = nonce;
+    }
+
     void sentOnTour(long nonce, long now) {
-        wanted = false;
+        lane = null;
         sentNonce = nonce;
         unansweredSince = Math.min(unansweredSince, now);
     }
@@ -65,6 +89,32 @@ final class Watch {
         fastestEcho = Math.min(fastestEcho, now - nonce);
         silentSince = nonce >= straightNonce ? Timeline.NEVER : now;
         unansweredSince = nonce == sentNonce ? Timeline.NEVER : now;
+    }
+
+    /** Even a late proof shows that the hub can reach it. */
+    void foundByHub() {
+        shunning = SHORTEST_SHUNNING;
+    }
+
+    void lostItsTour(long now) {
+        if (hubNonce > provenNonce && now >= shunsHubsUntil) {
+            shunsHubsUntil = now + shunning;
+            shunning = Math.min(LONGEST_SHUNNING, 2 * shunning);
+        }
+    }
+
+    boolean mayGoByHub(long now) {
+        return isPrompt(now) && now >= shunsHubsUntil;
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean isWantedIn(Rounds.Lane asked) {
+        return lane == asked;
+    }
+
+    /** Of a link between those sites, how long a probe takes to cross it and be passed on. */
+    long timeOver(Watch start, Watch end) {
+        return Math.max(0, fastestEcho - (start.fastestEcho + end.fastestEcho) / 2) + AT_EACH_STOP;
     }
 
     /** Whether a tour may rely on it. */

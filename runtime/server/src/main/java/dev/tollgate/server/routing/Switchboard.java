@@ -6,7 +6,6 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.liveness.Agent;
-import dev.tollgate.ledger.ClockReading;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
@@ -23,10 +22,8 @@ import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Shed;
 import dev.tollgate.transport.Tls;
-import dev.tollgate.worker.HeldProbes;
 import dev.tollgate.worker.SiteHealth;
 import java.io.IOException;
-import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -195,16 +192,7 @@ public final class Switchboard implements Agent.Network {
 
     /** Makes this process answer the probes for its site, each once its healthy millicores have been counted. */
     public void serveAsAgent(Supplier<Optional<SiteHealth.Count>> health, Consumer<CellReservations> reservations) {
-        HeldProbes probes = new HeldProbes(loops.vertx(), health);
-        long run = new SecureRandom().nextLong();
-        Agent siteAgent = new Agent(
-                config.site(), this, () -> new ClockReading(run, Monotonic.micros(), System.currentTimeMillis()));
-        agent = message -> {
-            if (message instanceof Message.Probe probe && probe.reservations() != null) {
-                reservations.accept(probe.reservations());
-            }
-            probes.answer(count -> siteAgent.receive(message, count.millicores(), count.workers()));
-        };
+        agent = new SiteAgent(loops.vertx(), config, this, health, reservations)::receive;
     }
 
     /** Sets who gets the messages about spare, each with the way back to its sender. */

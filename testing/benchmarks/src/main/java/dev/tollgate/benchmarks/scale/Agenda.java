@@ -23,9 +23,14 @@ final class Agenda {
         steps.add(new Step(Math.max(now, time), order++, action));
     }
 
-    /** Any thread may call it. */
-    void post(long time, Runnable action) {
-        mail.add(new Step(time, 0, action));
+    /** From the thread that runs the sender's agenda. */
+    @SuppressWarnings("ReferenceEquality")
+    void post(Agenda sender, long time, Runnable action) {
+        if (sender == this) {
+            at(time, action);
+        } else {
+            mail.add(new Step(time, 0, action));
+        }
     }
 
     void takeMail() {

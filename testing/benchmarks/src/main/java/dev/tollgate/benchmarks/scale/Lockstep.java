@@ -9,7 +9,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Runs the cells side by side. Each may go on up to the first moment at which another's next gossip could reach it. */
+/** Runs the cells side by side. Each may go on up to the first moment at which another's next message could reach it. */
 final class Lockstep {
     private static final long LONGEST_RUN = 50 * StandInSettings.MS;
     private static final int NONE = -1;
@@ -49,7 +49,8 @@ final class Lockstep {
     private boolean work(long end) throws InterruptedException {
         try {
             for (int cell = take(end); cell != NONE; cell = take(end)) {
-                giveBack(cell, cells.get(cell).runTo(horizons[cell]));
+                cells.get(cell).runTo(horizons[cell]);
+                giveBack(cell, horizons[cell]);
             }
             return true;
         } catch (RuntimeException | Error fault) {

@@ -134,8 +134,7 @@ final class StandInCell implements Outbox, Tracer {
         turnAt = Math.min(turnAt, Math.max(busyUntil, agenda.now + WAKING));
     }
 
-    /** Returns the time before which it will send nothing more. */
-    long runTo(long end) {
+    void runTo(long end) {
         agenda.takeMail();
         for (long next = agenda.next(); Math.min(next, turnAt) < end; next = agenda.next()) {
             agenda.now = Math.max(agenda.now, Math.min(next, turnAt));
@@ -147,7 +146,6 @@ final class StandInCell implements Outbox, Tracer {
                 turn(leader);
             }
         }
-        return Math.max(end, busyUntil);
     }
 
     private void turn(Leader serving) {

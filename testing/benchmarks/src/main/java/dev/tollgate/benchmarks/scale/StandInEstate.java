@@ -98,7 +98,7 @@ final class StandInEstate {
         int zone = cell * 3 / settings.cells;
         int otherZone = other * 3 / settings.cells;
         if (zone == otherZone) {
-            return cell == other ? MS / 2 : withinZone;
+            return cell == other ? settings.hop : withinZone;
         }
         return switch (zone + otherZone) {
             case 1 -> 40 * MS;

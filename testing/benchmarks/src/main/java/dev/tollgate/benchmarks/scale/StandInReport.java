@@ -107,15 +107,21 @@ final class StandInReport {
     }
 
     private void distances() {
-        line("%nAdmissions that met only probes, by their quickest proof in ms: share, and the wait beyond it: mean, p50, p99");
+        line(
+                "%nAdmissions that met only probes, by their quickest proof in ms: share, and the wait beyond it: mean, p50, p99");
         all.lives.stream()
                 .filter(life -> life.quickestProof > 0 && life.worst == Step.BOOKED)
-                .collect(groupingBy(life -> life.quickestProof < 3 * MS ? 0 : life.quickestProof / (10 * MS) * 10 + 10, TreeMap::new, toList()))
+                .collect(groupingBy(
+                        life -> life.quickestProof <= 3 * settings.hop ? 0 : life.quickestProof / (10 * MS) * 10 + 10,
+                        TreeMap::new,
+                        toList()))
                 .forEach((band, lives) -> {
-                    List<Long> beyond = lives.stream().map(life -> life.wait - life.quickestProof).toList();
+                    List<Long> beyond = lives.stream()
+                            .map(life -> life.wait - life.quickestProof)
+                            .toList();
                     line(
-                            "  under %3d %6.2f%% %7.1f %7.1f %7.1f",
-                            Math.max(3, band),
+                            "  %-9s %6.2f%% %7.1f %7.1f %7.1f",
+                            band == 0 ? "own cell" : "under " + band,
                             100.0 * lives.size() / all.lives.size(),
                             beyond.stream().mapToLong(Long::longValue).average().orElse(0) / MS,
                             ms(beyond, 0.5),
@@ -124,7 +130,7 @@ final class StandInReport {
         line(
                 "PROBES each second: %.0f from leaders, %.0f between agents, %.0f echoes; the estate's p50 %.1f, p99 %.1f ms",
                 all.of("probes out") / seconds,
-                all.of("crossings") / seconds,
+                all.of("between agents") / seconds,
                 all.of("echoes in") / seconds,
                 waitMs(all.lives, 0.5),
                 waitMs(all.lives, 0.99));

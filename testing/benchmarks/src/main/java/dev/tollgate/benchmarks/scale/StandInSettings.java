@@ -35,6 +35,9 @@ final class StandInSettings {
     final long gap;
 
     final long commit;
+    /** One way, between two sites of a cell. */
+    final long hop;
+
     final long seed;
     /** The timed part. */
     final long from;
@@ -76,6 +79,7 @@ final class StandInSettings {
         slow = number("slow", 1);
         gap = (long) (number("gap_ms", slow == 0 ? 5 : 0.04) * MS);
         commit = (long) (number("commit_ms", 5) * MS);
+        hop = (long) (number("hop_ms", 0.5) * MS);
         seed = (long) number("seed", 9103);
         from = STARTED + (long) (number("settle", 2) * S);
         until = from + (long) (number("seconds", 3) * S);

@@ -91,8 +91,8 @@ final class Sharing implements Watcher {
 
     @Override
     public void probeArrived(int site, Message.Probe probe) {
-        if (probe.reservations() != null && !stopped) {
-            agents.get(site).hear(bug.reported(probe.reservations()));
+        if (!stopped) {
+            probe.reports().forEach(report -> agents.get(site).hear(bug.reported(report)));
         }
     }
 

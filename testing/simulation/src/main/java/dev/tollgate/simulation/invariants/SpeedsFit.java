@@ -64,8 +64,7 @@ public final class SpeedsFit implements Invariant {
 
     @Override
     public void probeArrived(int site, Message.Probe probe) {
-        CellReservations report = probe.reservations();
-        if (report != null) {
+        for (CellReservations report : probe.reports()) {
             long now = world.scheduler().now();
             List<Arrival> heard = arrivals.computeIfAbsent(List.of(site, report.cell()), absent -> new ArrayList<>());
             heard.add(new Arrival(report, now));

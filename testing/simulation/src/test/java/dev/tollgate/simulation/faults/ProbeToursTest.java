@@ -119,7 +119,8 @@ class ProbeToursTest {
             List<Message.Visit> behind = List.of(new Message.Visit("s14", Long.MAX_VALUE, null, null));
             return List.of(
                     echo,
-                    new Message.Echo(echo.epoch(), echo.nonce(), "s15", "s15", Long.MAX_VALUE, null, null, behind));
+                    new Message.Echo(
+                            echo.epoch(), echo.nonce(), "s15", "s15", Long.MAX_VALUE, null, null, behind, null));
         }));
         assertThatThrownBy(() -> burst(1))
                 .isInstanceOf(Violation.class)

@@ -73,7 +73,8 @@ class TourAndCoreHourSeedsTest {
                 echo.healthyMillicores(),
                 echo.clock(),
                 echo.workers(),
-                stops);
+                stops,
+                echo.findings());
     }
 
     private static void assertCaught(Class<?> checker, Tampering bug) {

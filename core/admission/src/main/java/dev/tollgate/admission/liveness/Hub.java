@@ -1,0 +1,153 @@
+package dev.tollgate.admission.liveness;
+
+import dev.tollgate.admission.Message;
+import dev.tollgate.admission.state.Timeline;
+import dev.tollgate.ledger.ClockReading;
+import dev.tollgate.model.LiveWorkers;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An {@link Agent} that also probes the sites and links around it for leaders, so that one crossing of a link serves every
+ * cell. A survey is answered only from a round that began after it came, so each proof is still later than the leader's probe.
+ * All that it keeps may be lost at any time. Calls must not overlap, but the wires may call back into it.
+ */
+public final class Hub {
+    /** The rest of a round may be lost, so leaders are then told what has come so far. */
+    private static final long ROUND_PATIENCE = 40 * Timeline.MILLISECOND;
+
+    /** A round begins at once when it has so many surveys. */
+    private static final int MOST_SURVEYS = 256;
+
+    /** Of the rounds that have not come back whole, only so many of the latest are remembered. */
+    private static final int MOST_ROUNDS = 128;
+
+    /** How a hub's messages leave. */
+    public interface Wires extends Agent.Network {
+        /** To an agent of that site, which may be this one. */
+        void sendToSite(String site, Message.Probe probe);
+
+        void after(long micros, Runnable action);
+    }
+
+    /** A leader's probe, and how the hub's own site was when that came. */
+    private record Asker(Message.Probe probe, List<Message.Stop> stops, Message.Visit here) {}
+
+    private record Link(String from, String to) {}
+
+    private static final class Round {
+        final List<Asker> askers = new ArrayList<>();
+        final Map<String, Message.Visit> visits = new HashMap<>();
+        final Set<Link> crossed = new HashSet<>();
+        long beginsBy = Timeline.NEVER;
+
+        /** How many sites and links its trails pass. */
+        int size;
+    }
+
+    private final String node;
+    private final String site;
+    private final Wires wires;
+    private final Supplier<ClockReading> clock;
+    private final Agent agent;
+    private final Map<Long, Round> out = new HashMap<>();
+
+    /** It stands for the epoch in this hub's probes, so that no echo from before a restart counts. */
+    private final long run;
+
+    private Round next = new Round();
+    private long rounds;
+
+    public Hub(String node, String site, Wires wires, Supplier<ClockReading> clock) {
+        this.node = node;
+        this.site = site;
+        this.wires = wires;
+        this.clock = clock;
+        run = clock.get().clock();
+        agent = new Agent(site, wires, clock);
+    }
+
+    public void receive(Message message, long healthyMillicores, @Nullable LiveWorkers workers) {
+        if (message instanceof Message.Probe probe && probe.survey() != null) {
+            take(probe, probe.survey(), new Message.Visit(site, healthyMillicores, clock.get(), workers));
+        } else if (message instanceof Message.Echo echo) {
+            hear(echo);
+        } else {
+            agent.receive(message, healthyMillicores, workers);
+        }
+    }
+
+    private void take(Message.Probe probe, Message.Survey survey, Message.Visit here) {
+        Round round = next;
+        round.askers.add(new Asker(probe, survey.stops(), here));
+        long beginsBy = clock.get().micros() + survey.patience();
+        if (survey.patience() <= 0 || round.askers.size() >= MOST_SURVEYS) {
+            begin(round);
+        } else if (beginsBy < round.beginsBy) {
+            round.beginsBy = beginsBy;
+            wires.after(survey.patience(), () -> begin(round));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private void begin(Round round) {
+        if (round != next) {
+            return;
+        }
+        next = new Round();
+        long number = ++rounds;
+        out.remove(number - MOST_ROUNDS);
+        out.put(number, round);
+        Trails trails = new Trails();
+        round.askers.forEach(asker -> asker.stops.forEach(trails::add));
+        round.size = trails.size();
+        wires.after(ROUND_PATIENCE, () -> {
+            if (out.containsKey(number)) {
+                answer(round);
+            }
+        });
+        for (List<Message.Stop> trail : trails.from(site)) {
+            wires.sendToSite(trail.get(0).site(), Message.Probe.along(node, run, number, trail));
+        }
+    }
+
+    private void hear(Message.Echo echo) {
+        Round round = echo.epoch() == run ? out.get(echo.nonce()) : null;
+        if (round == null) {
+            return;
+        }
+        String last = null;
+        for (Message.Visit visit : echo.visits()) {
+            round.visits.put(visit.site(), visit);
+            if (last != null) {
+                round.crossed.add(new Link(last, visit.site()));
+            }
+            last = visit.site();
+        }
+        if (round.visits.size() + round.crossed.size() >= round.size) {
+            out.remove(echo.nonce());
+            answer(round);
+        }
+    }
+
+    private void answer(Round round) {
+        for (Asker asker : round.askers) {
+            List<Message.Finding> findings = new ArrayList<>(asker.stops.size());
+            for (Message.Stop stop : asker.stops) {
+                Message.Visit visit = round.visits.get(stop.site());
+                if (visit != null) {
+                    List<String> reached = new ArrayList<>(stop.neighbours());
+                    reached.removeIf(neighbour -> !round.crossed.contains(new Link(stop.site(), neighbour)));
+                    findings.add(new Message.Finding(visit, reached));
+                }
+            }
+            wires.sendToNode(asker.probe.replyTo(), asker.probe.echo(asker.here, findings));
+        }
+    }
+}
