@@ -96,6 +96,7 @@ public final class Replica implements AutoCloseable {
     private final Inquiries inquiries;
     private final HeapShare heapShare;
     private final DecisionTimes decisionTimes = new DecisionTimes();
+    private final LeaderPace pace = new LeaderPace();
     private final RecordReader records = new RecordReader("read-records", 1);
     private final RecordReader archivedRecords = new RecordReader("read-archive", ARCHIVE_READS_AT_ONCE);
     private final @Nullable ObjectStore archive;
@@ -304,6 +305,10 @@ public final class Replica implements AutoCloseable {
         return decisionTimes;
     }
 
+    public LeaderPace pace() {
+        return pace;
+    }
+
     /** How many requests it has turned away for that reason, while it led. */
     public long shed(Shed reason) {
         return leaderThread.shed.of(reason);
@@ -501,6 +506,16 @@ public final class Replica implements AutoCloseable {
         @Override
         public void decidedAfter(long planning, long securing, long waiting, long committing) {
             decisionTimes.add(planning, securing, waiting, committing);
+        }
+
+        @Override
+        public void lostOnTour() {
+            pace.lostOnTours.incrementAndGet();
+        }
+
+        @Override
+        public void beats(long length) {
+            pace.beatMicros = length;
         }
 
         @Override

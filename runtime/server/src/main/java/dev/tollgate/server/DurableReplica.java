@@ -15,6 +15,7 @@ import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.DecisionTimes;
 import dev.tollgate.replica.HeapShare;
+import dev.tollgate.replica.LeaderPace;
 import dev.tollgate.replica.Replica;
 import dev.tollgate.replica.archive.ArchiveHealth;
 import dev.tollgate.replica.archive.EarlierGenerations;
@@ -194,6 +195,11 @@ public final class DurableReplica implements LocalReplica {
     @Override
     public DecisionTimes decisionTimes() {
         return replica.decisionTimes();
+    }
+
+    @Override
+    public LeaderPace pace() {
+        return replica.pace();
     }
 
     @Override

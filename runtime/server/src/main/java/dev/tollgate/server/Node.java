@@ -14,6 +14,7 @@ import dev.tollgate.server.http.Metrics;
 import dev.tollgate.server.http.WarmUp;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.LocalReplica;
+import dev.tollgate.server.routing.ProbeCounts;
 import dev.tollgate.server.routing.Sightings;
 import dev.tollgate.server.routing.Switchboard;
 import dev.tollgate.server.spare.AgentSpare;
@@ -283,6 +284,12 @@ public final class Node implements AutoCloseable {
                 "reason",
                 Recipient.Mismatch.values(),
                 switchboard::droppedMessages);
+        metrics.counter(
+                "probes",
+                "Probes that this node has started",
+                "way",
+                ProbeCounts.Way.values(),
+                switchboard.probes()::of);
         metrics.gauge(
                 "refused_files",
                 "Configuration, token or certificate changes that could not be taken up",
@@ -315,6 +322,11 @@ public final class Node implements AutoCloseable {
                     replica::unindexedRestoredEvents);
             HistoryGauges.addTo(metrics, replica::historySize);
             DecisionTimeFigures.addTo(metrics, replica.decisionTimes());
+            metrics.gauge("leader_beat_seconds", "The least time between its turns", replica.pace()::beatS);
+            metrics.counters(
+                    "probes_lost",
+                    "Sites and links that were overdue from a tour or a hub",
+                    series -> series.call((double) replica.pace().lostOnTours()));
             Optional.ofNullable(replica.archiveHealth()).ifPresent(archive -> HistoryGauges.addTo(metrics, archive));
         }
         HeapShare leases = replica == null ? null : replica.heapShare();

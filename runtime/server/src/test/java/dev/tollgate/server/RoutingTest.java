@@ -1,5 +1,6 @@
 package dev.tollgate.server;
 
+import dev.tollgate.server.routing.ProbeCounts;
 import static dev.tollgate.server.Calls.op;
 import static dev.tollgate.server.Calls.ops;
 import static dev.tollgate.server.Nodes.await;
@@ -213,6 +214,22 @@ class RoutingTest {
         } while (echo.nonce() != 2);
         assertThat(echo.to()).isEqualTo("iad");
         assertThat(echo.behind()).extracting(Message.Visit::site).containsExactly("fra");
+    }
+
+    @Test
+    void aHubProbesItsOwnSiteAndOthersForALeader() throws Exception {
+        nodes.start(second, "iad-1");
+        assertThat(provesLink(1)).isTrue();
+        List<Message.Stop> stops = List.of(new Message.Stop("fra", List.of("iad"), null), new Message.Stop("iad", List.of("fra"), null));
+        second.network.sendToSite("fra", Message.Probe.of("second", 1, 2, new Message.Survey(stops, 5000)));
+
+        Message.Echo echo;
+        do {
+            echo = (Message.Echo) nextBesidesStandbyEchoes(Duration.ofSeconds(20));
+        } while (echo.nonce() != 2 || echo.findings().isEmpty());
+        assertThat(echo.to()).isEqualTo("fra");
+        assertThat(echo.findings()).extracting(found -> found.visit().site() + found.reached()).containsExactly("fra[iad]", "iad[fra]");
+        assertThat(second.network.probes().of(ProbeCounts.Way.HUB)).isOne();
     }
 
     private boolean provesLink(long nonce) throws InterruptedException {

@@ -31,20 +31,18 @@ final class Rounds {
     /** A round in which queries wait for fewer sites and links than this is not worth the delay of tours. */
     private static final int LEAST_FOR_TOURS = 64;
 
-    /** There are lanes once queries wait for so many different sites and links within the longest pause. */
-    private static final int LEAST_FOR_LANES = Integer.getInteger("lanes", 300);
-
+    /** After the last window in which queries waited for many sites and links. */
     private static final long LANES_LAST = Timeline.SECOND;
 
     /** Most queries stay in their own cell, so its leader sets the pace of its hub's rounds. */
-    private static final long OWN_HUB_PAUSE = Integer.getInteger("own", 15) * Timeline.MILLISECOND;
+    private static final long OWN_HUB_PAUSE = 16 * Timeline.MILLISECOND;
 
     /** Long enough to catch the round that the hub's own leader begins. */
     private static final long PATIENCE = OWN_HUB_PAUSE + 5 * Timeline.MILLISECOND;
 
-    private static final long OTHER_HUB_PAUSE = Integer.getInteger("other", 25) * Timeline.MILLISECOND;
-    private static final long FARTHEST_PAUSE = Integer.getInteger("far", 8) * Timeline.MILLISECOND;
-    private static final long REST_PAUSE = Integer.getInteger("rest", 30) * Timeline.MILLISECOND;
+    private static final long OTHER_HUB_PAUSE = 24 * Timeline.MILLISECOND;
+    private static final long FARTHEST_PAUSE = 12 * Timeline.MILLISECOND;
+    private static final long REST_PAUSE = 44 * Timeline.MILLISECOND;
 
     /** What is to be probed together. */
     static final class Lane {
@@ -111,7 +109,7 @@ final class Rounds {
         if (watch.awaitedAt < windowBeganAt) {
             watch.awaitedAt = time.now();
             crowdedUntil =
-                    ++inWindow * outbox.probeWeight() >= LEAST_FOR_LANES ? time.now() + LANES_LAST : crowdedUntil;
+                    ++inWindow >= outbox.leastForHubs() ? time.now() + LANES_LAST : crowdedUntil;
             slowestInWindow =
                     watch.isPrompt(time.now()) ? Math.max(slowestInWindow, watch.fastestEcho) : slowestInWindow;
         }

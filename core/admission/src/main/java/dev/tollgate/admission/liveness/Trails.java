@@ -12,7 +12,7 @@ import java.util.Map;
 /** Cuts what a {@link Hub} is asked for into short tours, which cross each link once and bring each site its reports. */
 final class Trails {
     /** Each trail costs two messages more than its links, and a round lasts as long as its longest. */
-    private static final int MOST_LINKS = Integer.getInteger("k", 5);
+    private static final int MOST_LINKS = 5;
 
     private static final class Site {
         final String name;

@@ -35,6 +35,11 @@ public final class Beat {
         roundTrips += roundTrip;
     }
 
+    /** What {@link #length} last said. */
+    public long last() {
+        return length;
+    }
+
     /** 0 if the leader should take each input at once. */
     public long length() {
         long window = time.now() - windowBeganAt;

@@ -9,6 +9,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.DecisionTimes;
 import dev.tollgate.replica.HeapShare;
+import dev.tollgate.replica.LeaderPace;
 import dev.tollgate.replica.archive.ArchiveHealth;
 import dev.tollgate.replica.raft.Duty;
 import dev.tollgate.replica.raft.Hearing;
@@ -87,6 +88,10 @@ public interface LocalReplica extends HistoryReader, AutoCloseable {
 
     default DecisionTimes decisionTimes() {
         return new DecisionTimes();
+    }
+
+    default LeaderPace pace() {
+        return new LeaderPace();
     }
 
     /** Null if it keeps no leases. */

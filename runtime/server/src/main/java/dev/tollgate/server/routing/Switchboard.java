@@ -62,6 +62,8 @@ public final class Switchboard implements Agent.Network {
             new Shed.Counts());
     private final UpgradeReports reports = new UpgradeReports();
 
+    private final ProbeCounts probes = new ProbeCounts();
+
     private final OlderNodes olderNodes = new OlderNodes();
 
     private final WitnessCall witnessCall = new WitnessCall();
@@ -249,7 +251,12 @@ public final class Switchboard implements Agent.Network {
     }
 
     public void sendToSite(String site, Message.Probe probe) {
+        probes.add(probe);
         tellAny(peers.agentsAt(site), NodeConfig.Peer::mesh, probe);
+    }
+
+    public ProbeCounts probes() {
+        return probes;
     }
 
     /** To each agent of the site, which this node may be. */

@@ -8,6 +8,9 @@ final class RandomTours {
     /** This seed and the 999,999 after it have tours, and {@link RandomCoreHours} too. */
     static final long FIRST_SEED = 12_000_000;
 
+    /** This seed and the 999,999 after it have tours too, on estates whose cells have several sites close together. */
+    static final long FIRST_SEED_WITH_HUBS = 14_000_000;
+
     /** With the least, only the larger rounds go on tours. With the greatest, all have the longest pause and slack. */
     private static final List<Integer> WEIGHTS = List.of(16, 64, 200, 500);
 
@@ -17,9 +20,17 @@ final class RandomTours {
         return seed >= FIRST_SEED && seed < FIRST_SEED + 1_000_000;
     }
 
+    static boolean haveHubsIn(long seed) {
+        return seed >= FIRST_SEED_WITH_HUBS && seed < FIRST_SEED_WITH_HUBS + 1_000_000;
+    }
+
     static void addTo(World world, long seed) {
-        if (areIn(seed)) {
-            world.setProbeWeight(new FaultDice(Long.rotateLeft(seed, 16)).pick(WEIGHTS));
+        FaultDice dice = new FaultDice(Long.rotateLeft(seed, 16));
+        if (areIn(seed) || haveHubsIn(seed)) {
+            world.setProbeWeight(dice.pick(WEIGHTS));
+        }
+        if (haveHubsIn(seed)) {
+            world.setLeastForHubs(dice.between(1, 6));
         }
     }
 }

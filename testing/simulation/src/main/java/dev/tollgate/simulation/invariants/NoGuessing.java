@@ -65,6 +65,11 @@ public final class NoGuessing implements Invariant {
                 known.add(new Hop(site, site), new Proof(sentAt, tour.get(stop).healthyMillicores()));
                 known.add(new Hop(site, next), new Proof(sentAt, 0));
             }
+            for (Message.Finding found : echo.findings() == null ? List.<Message.Finding>of() : echo.findings()) {
+                String site = found.visit().site();
+                known.add(new Hop(site, site), new Proof(sentAt, found.visit().healthyMillicores()));
+                found.reached().forEach(end -> known.add(new Hop(site, end), new Proof(sentAt, 0)));
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.tollgate.testbed.cluster;
 
+import java.util.stream.IntStream;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.model.Estate;
@@ -109,7 +110,7 @@ final class Wiring {
         return new NodeConfig.Relay(exposure.at(member.site()), urls, plan.scale(), exposure.spareUpTo());
     }
 
-    /** Agents that share no link talk only about spare. A large estate leaves those pairs out, to save open files. */
+    /** Agents that share no link talk only about spare, or as hubs. A large estate leaves the other pairs out, to save open files. */
     private boolean talks(Member from, Member to) {
         if (from.carriesData() || to.carriesData()) {
             return from.callsAboutWork(to, estate);
@@ -119,7 +120,18 @@ final class Wiring {
                         || estate.siteCount() <= MOST_SITES_FULLY_WIRED
                         || from.replica()
                         || to.replica()
-                        || from.linkedTo(to, estate));
+                        || from.linkedTo(to, estate)
+                        || mayBeHubFor(from, to)
+                        || mayBeHubFor(to, from));
+    }
+
+    /** A hub probes its cell's sites, and the far ends of their links. */
+    private boolean mayBeHubFor(Member hub, Member other) {
+        int cell = estate.cellOfSite(estate.siteIndex(hub.site()));
+        int site = estate.siteIndex(other.site());
+        return estate.charter().cells().get(cell).replicaSites().contains(hub.site())
+                && IntStream.range(0, estate.siteCount())
+                        .anyMatch(start -> estate.cellOfSite(start) == cell && estate.link(start, site) != Estate.NONE);
     }
 
     private Peer peer(Member from, Member to) {
