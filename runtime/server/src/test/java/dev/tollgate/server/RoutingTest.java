@@ -1,6 +1,5 @@
 package dev.tollgate.server;
 
-import dev.tollgate.server.routing.ProbeCounts;
 import static dev.tollgate.server.Calls.op;
 import static dev.tollgate.server.Calls.ops;
 import static dev.tollgate.server.Nodes.await;
@@ -11,6 +10,7 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.formats.Json;
 import dev.tollgate.ports.Ports;
 import dev.tollgate.server.Calls.Reply;
+import dev.tollgate.server.routing.ProbeCounts;
 import dev.tollgate.transport.Address;
 import dev.tollgate.transport.NodeConfig.Peer;
 import dev.tollgate.transport.NodeConfig.Role;
@@ -220,7 +220,8 @@ class RoutingTest {
     void aHubProbesItsOwnSiteAndOthersForALeader() throws Exception {
         nodes.start(second, "iad-1");
         assertThat(provesLink(1)).isTrue();
-        List<Message.Stop> stops = List.of(new Message.Stop("fra", List.of("iad"), null), new Message.Stop("iad", List.of("fra"), null));
+        List<Message.Stop> stops =
+                List.of(new Message.Stop("fra", List.of("iad"), null), new Message.Stop("iad", List.of("fra"), null));
         second.network.sendToSite("fra", Message.Probe.of("second", 1, 2, new Message.Survey(stops, 5000)));
 
         Message.Echo echo;
@@ -228,7 +229,9 @@ class RoutingTest {
             echo = (Message.Echo) nextBesidesStandbyEchoes(Duration.ofSeconds(20));
         } while (echo.nonce() != 2 || echo.findings().isEmpty());
         assertThat(echo.to()).isEqualTo("fra");
-        assertThat(echo.findings()).extracting(found -> found.visit().site() + found.reached()).containsExactly("fra[iad]", "iad[fra]");
+        assertThat(echo.findings())
+                .extracting(found -> found.visit().site() + found.reached())
+                .containsExactly("fra[iad]", "iad[fra]");
         assertThat(second.network.probes().of(ProbeCounts.Way.HUB)).isOne();
     }
 

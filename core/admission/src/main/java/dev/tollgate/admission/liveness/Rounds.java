@@ -108,8 +108,7 @@ final class Rounds {
         }
         if (watch.awaitedAt < windowBeganAt) {
             watch.awaitedAt = time.now();
-            crowdedUntil =
-                    ++inWindow >= outbox.leastForHubs() ? time.now() + LANES_LAST : crowdedUntil;
+            crowdedUntil = ++inWindow >= outbox.leastForHubs() ? time.now() + LANES_LAST : crowdedUntil;
             slowestInWindow =
                     watch.isPrompt(time.now()) ? Math.max(slowestInWindow, watch.fastestEcho) : slowestInWindow;
         }

@@ -15,7 +15,7 @@ final class Watch {
     /** An echo that is later than the fastest by this much may have been lost with its tour. */
     private static final long TOUR_PATIENCE = 150 * Timeline.MILLISECOND;
 
-    /** What a hub has failed to prove is kept from hubs for this long, and then for twice as long each time. */
+    /** What a hub has failed to prove is kept from hubs for this long, and then four times as long each time. */
     private static final long SHORTEST_SHUNNING = 500 * Timeline.MILLISECOND;
 
     private static final long LONGEST_SHUNNING = 64 * Timeline.SECOND;
@@ -99,7 +99,7 @@ final class Watch {
     void lostItsTour(long now) {
         if (hubNonce > provenNonce && now >= shunsHubsUntil) {
             shunsHubsUntil = now + shunning;
-            shunning = Math.min(LONGEST_SHUNNING, 2 * shunning);
+            shunning = Math.min(LONGEST_SHUNNING, 4 * shunning);
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.tollgate.testbed.cluster;
 
-import java.util.stream.IntStream;
 import dev.tollgate.deploy.layout.Exposure;
 import dev.tollgate.deploy.layout.Member;
 import dev.tollgate.model.Estate;
@@ -16,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Gives every node its ports, and every site the gates by which it reaches the nodes of other sites. */
