@@ -1,7 +1,8 @@
 package dev.tollgate.server.routing;
 
 import dev.tollgate.admission.Message;
-import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.EnumMap;
+import java.util.Map;
 
 /** The probes that this node has started, as a leader or as a hub. Any thread may call it. */
 public final class ProbeCounts {
@@ -12,14 +13,14 @@ public final class ProbeCounts {
         HUB
     }
 
-    private final AtomicLongArray counts = new AtomicLongArray(Way.values().length);
+    private final Map<Way, Long> counts = new EnumMap<>(Way.class);
 
-    void add(Message.Probe probe) {
+    synchronized void add(Message.Probe probe) {
         Way way = probe.survey() != null ? Way.HUB : probe.onward() != null ? Way.TOUR : Way.STRAIGHT;
-        counts.incrementAndGet(way.ordinal());
+        counts.merge(way, 1L, Long::sum);
     }
 
-    public long of(Way way) {
-        return counts.get(way.ordinal());
+    public synchronized long of(Way way) {
+        return counts.getOrDefault(way, 0L);
     }
 }
