@@ -10,4 +10,12 @@ public interface SideWork {
     default boolean isUnderWay() {
         return false;
     }
+
+    /**
+     * While it is under way: how many pieces have ended, from the first on and without a gap. Their results may be read.
+     * The leader is advanced now and then as this grows.
+     */
+    default int ended() {
+        return 0;
+    }
 }

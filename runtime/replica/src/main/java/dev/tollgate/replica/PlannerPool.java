@@ -1,5 +1,6 @@
 package dev.tollgate.replica;
 
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import dev.tollgate.admission.SideWork;
 import dev.tollgate.replica.store.Threads;
 import java.util.List;
@@ -21,17 +22,20 @@ public final class PlannerPool {
 
     private static final int MOST_HELPERS = 7;
 
+    /** The leader books drafts as they end, so it is woken after so many, unless it is awake. */
+    private static final int PIECES_PER_CALL = 24;
+
     private final int helpers;
-    private final Runnable onDone;
+    private final Runnable onProgress;
     private final ThreadPoolExecutor threads;
 
     /**
      * The replica's other threads need some of the cores, though helpers work only in short spurts.
      *
-     * @param onDone run by the thread that ends a job's last piece
+     * @param onProgress run by the thread that ends a job's last piece, and now and then before
      */
-    public PlannerPool(int cores, Runnable onDone) {
-        this.onDone = onDone;
+    public PlannerPool(int cores, Runnable onProgress) {
+        this.onProgress = onProgress;
         helpers = Math.min(MOST_HELPERS, cores * 3 / 4 - 1);
         int size = Math.max(1, helpers);
         // Only calls for help with jobs that are over can fill the queue, and those are the oldest.
@@ -72,21 +76,23 @@ public final class PlannerPool {
     }
 
     private final class Job implements SideWork {
-        /** The pieces and the caller arrive. It spins for a moment before it sleeps. */
-        private final Phaser done;
+        /** The last piece and the caller arrive. It spins for a moment before it sleeps. */
+        private final Phaser done = new Phaser(2);
 
         private final AtomicInteger nextPiece = new AtomicInteger();
         private final AtomicInteger unfinished;
+        private final AtomicIntegerArray hasEnded;
         private final int pieces;
         private final IntConsumer callersHand;
         private final boolean helped;
         private volatile @Nullable Throwable fault;
+        private int endedInARow;
 
         Job(int pieces, IntConsumer callersHand, boolean helped) {
             this.pieces = pieces;
             this.callersHand = callersHand;
             this.helped = helped;
-            done = new Phaser(pieces + 1);
+            hasEnded = new AtomicIntegerArray(pieces);
             unfinished = new AtomicInteger(pieces);
         }
 
@@ -97,9 +103,13 @@ public final class PlannerPool {
                 } catch (RuntimeException | Error thrown) {
                     fault = thrown;
                 }
-                done.arrive();
-                if (unfinished.decrementAndGet() == 0) {
-                    onDone.run();
+                hasEnded.setRelease(piece, 1);
+                int left = unfinished.decrementAndGet();
+                if (left == 0) {
+                    done.arrive();
+                }
+                if (left % PIECES_PER_CALL == 0) {
+                    onProgress.run();
                 }
             }
         }
@@ -110,9 +120,19 @@ public final class PlannerPool {
         }
 
         @Override
+        public int ended() {
+            while (endedInARow < pieces && hasEnded.get(endedInARow) != 0) {
+                endedInARow++;
+            }
+            return endedInARow;
+        }
+
+        @Override
         public void finish() {
             work(callersHand);
-            done.arriveAndAwaitAdvance();
+            if (pieces > 0) {
+                done.arriveAndAwaitAdvance();
+            }
             if (fault != null) {
                 throw new IllegalStateException("A shared piece of work failed.", fault);
             }

@@ -29,6 +29,9 @@ public final class PlanningTurns {
     /** Fewer queries than this are planned in the order in which they came. */
     private static final int CROWD = 8;
 
+    /** Fewer are not worth a turn of their own. */
+    private static final int FEWEST_BOOKED_EARLY = 8;
+
     private record Ranked(Rank rank, Attempt attempt) {}
 
     private final LeaderContext context;
@@ -48,6 +51,11 @@ public final class PlanningTurns {
     /** The turn whose drafts are being made, while the leader takes its next inputs. */
     private List<Attempt> drafting = List.of();
 
+    /** Its queries before this place have been booked, or are in one of the next two lists. */
+    private int bookedUpTo;
+
+    private final List<Attempt> toPlanAlone = new ArrayList<>();
+    private final List<Attempt> toDraftAgain = new ArrayList<>();
     private long recoveriesWhenDrafted;
 
     private long slowTurnAt = Timeline.LONG_AGO;
@@ -86,7 +94,7 @@ public final class PlanningTurns {
     }
 
     long nextDue() {
-        if (!drafting.isEmpty() && !drafts.areUnderWay()) {
+        if (!drafting.isEmpty() && (!drafts.areUnderWay() || (hasDraftsToBook() && plansFrom() <= time.now()))) {
             return time.now();
         }
         long waiters = waitingRoom.mayHaveNext() ? waitersRestUntil : Timeline.NEVER;
@@ -97,14 +105,20 @@ public final class PlanningTurns {
 
     /**
      * One turn of planning: new queries in fair order, and then some that have waited. A crowd is only drafted in this
-     * turn, and is booked in the first one after its drafts are ready. So are all new queries under a heavy load.
+     * turn, and is booked as its drafts become ready. So are all new queries under a heavy load.
      */
     public void planSome() {
         if (time.now() < plansFrom()) {
-            intake.putBack(takeDrafted());
+            drafts.finish();
+            toDraftAgain.addAll(drafting.subList(bookedUpTo, drafting.size()));
+            drafting = List.of();
+            intake.putBack(endBooking());
             return;
         }
         if (drafts.areUnderWay()) {
+            if (hasDraftsToBook()) {
+                bookDrafts(drafting, drafts.readyUpTo(), true);
+            }
             planWaiters();
             return;
         }
@@ -112,8 +126,11 @@ public final class PlanningTurns {
         boolean wasDrafting = !drafting.isEmpty();
         long turn = wasDrafting || hasArrivals() || intake.isEmpty() ? length.next() : Intake.TURN;
         if (wasDrafting) {
-            List<Attempt> due = takeDrafted();
-            List<Attempt> left = bookDrafts(due, true);
+            List<Attempt> due = drafting;
+            drafting = List.of();
+            drafts.finish();
+            bookDrafts(due, due.size(), true);
+            List<Attempt> left = endBooking();
             planArrivals(left, left.size() < due.size(), before + turn);
         } else if (hasArrivals()) {
             takeArrivals(turn, false, before + turn);
@@ -197,18 +214,17 @@ public final class PlanningTurns {
         }
     }
 
-    private List<Attempt> takeDrafted() {
-        List<Attempt> due = drafting;
-        drafting = List.of();
-        drafts.finish();
-        return due;
+    /** A few slow plans take as long as all the rest of a round, and the leader would otherwise wait for the last. */
+    private boolean hasDraftsToBook() {
+        return drafts.readyUpTo() - bookedUpTo >= FEWEST_BOOKED_EARLY;
     }
 
     /** Unless the turn has {@code progressed} already, it plans at least one, however late it is. */
     private void planArrivals(List<Attempt> due, boolean progressed, long turnEnds) {
         List<Attempt> left = due;
         for (int round = 1; round < DRAFTING_ROUNDS && !left.isEmpty() && drafts.make(left, turnEnds); round++) {
-            left = bookDrafts(left, false);
+            bookDrafts(left, left.size(), false);
+            left = endBooking();
         }
         for (int place = 0; place < left.size(); place++) {
             long before = context.outbox().stopwatch();
@@ -229,12 +245,11 @@ public final class PlanningTurns {
         load.planned(Math.max(attempt.planningTime, Intake.estimate(attempt)));
     }
 
-    /** Returns those that had no draft, or whose draft has fallen, unless they can go into the next round. */
-    private List<Attempt> bookDrafts(List<Attempt> drafted, boolean afterInputs) {
-        List<Attempt> left = new ArrayList<>();
-        List<Attempt> again = new ArrayList<>();
+    /** Goes on in the order of the queue, up to that place. */
+    private void bookDrafts(List<Attempt> drafted, int upTo, boolean afterInputs) {
         boolean hasNextRound = afterInputs && load.handsOver();
-        for (int place = 0; place < drafted.size(); place++) {
+        while (bookedUpTo < upTo) {
+            int place = bookedUpTo++;
             Attempt attempt = drafted.get(place);
             if (attempt.is(DONE)) {
                 continue;
@@ -243,16 +258,25 @@ public final class PlanningTurns {
             Plan draft = standing != null ? standing : drafts.repriced(place);
             if (draft == null && hasNextRound && drafts.placed(place) && ++attempt.fallenDrafts < DRAFTING_ROUNDS) {
                 intake.planned(attempt, drafts.took(place) + Intake.estimate(attempt));
-                again.add(attempt);
+                toDraftAgain.add(attempt);
             } else if (draft == null || (afterInputs && mayBeOutdated(attempt, draft))) {
-                left.add(attempt);
+                toPlanAlone.add(attempt);
             } else {
                 attempt.planningTime = drafts.took(place);
                 plan.accept(attempt, draft);
                 planned(attempt);
             }
         }
-        intake.putBack(again);
+    }
+
+    /** Returns those that had no draft, or whose draft has fallen, unless they can go into the next round. */
+    private List<Attempt> endBooking() {
+        List<Attempt> left = new ArrayList<>(toPlanAlone);
+        left.removeIf(attempt -> attempt.is(DONE));
+        intake.putBack(toDraftAgain);
+        toPlanAlone.clear();
+        toDraftAgain.clear();
+        bookedUpTo = 0;
         return left;
     }
 
