@@ -70,6 +70,33 @@ class PlannerThreadsTest {
     }
 
     @Test
+    void draftsThatAreReadyDoNotWaitForTheRestOfTheirRound() {
+        cell.earlyDrafts = 2;
+        cell.submit(1, query("first", 1), 100);
+        IntStream.range(0, 5).forEach(number -> cell.submit(2, query("q" + number, 1), 100));
+        cell.runUntil(3);
+
+        assertThat(cell.results.values())
+                .hasSize(6)
+                .allMatch(result -> result.outcome().equals("admit"));
+        assertThat(IntStream.range(0, 5).mapToObj(number -> cell.results.get("q" + number).atS() < 2.1))
+                .containsExactly(true, true, false, false, false);
+    }
+
+    @Test
+    void earlyDraftsThatFallOrAreCancelledAreDecidedOnceAndOverbookNothing() {
+        cell.earlyDrafts = 4;
+        cell.submit(1, query("most", 99_998), 100);
+        IntStream.range(0, 6).forEach(number -> cell.submit(2, query("q" + number, 1), 100));
+        cell.at(2.05, () -> cell.leader.request(new Request.Cancel("q3", null), answer -> {}, cell.now()));
+        cell.runUntil(3);
+
+        assertThat(cell.results.values().stream().map(OneCell.Result::outcome))
+                .containsExactlyInAnyOrder(
+                        "admit", "admit", "admit", "cancelled", "no_capacity", "no_capacity", "no_capacity");
+    }
+
+    @Test
     void aReplacementKeepsNoLaterQueryFromBeingDrafted() {
         cell.submit(1, query("old", 1), 100);
         cell.submit(2, query("replacement", 2).withReplaces("old"), 100);

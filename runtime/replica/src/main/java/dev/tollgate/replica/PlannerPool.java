@@ -23,7 +23,10 @@ public final class PlannerPool {
     private static final int MOST_HELPERS = 7;
 
     /** The leader books drafts as they end, so it is woken after so many, unless it is awake. */
-    private static final int PIECES_PER_CALL = 24;
+    static final int PIECES_PER_CALL = 24;
+
+    /** Fewer are not worth a turn of the leader. */
+    private static final int FEWEST_PIECES_TOLD = 8;
 
     private final int helpers;
     private final Runnable onProgress;
@@ -124,7 +127,7 @@ public final class PlannerPool {
             while (endedInARow < pieces && hasEnded.get(endedInARow) != 0) {
                 endedInARow++;
             }
-            return endedInARow;
+            return endedInARow - endedInARow % FEWEST_PIECES_TOLD;
         }
 
         @Override

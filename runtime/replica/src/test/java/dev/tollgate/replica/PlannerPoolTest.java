@@ -64,11 +64,34 @@ class PlannerPoolTest {
         PlannerPool planners = new PlannerPool(8, ended::release);
         for (int job = 1; job <= 2000; job++) {
             SideWork work = planners.begin(runs.length, hands);
-            ended.acquire();
+            ended.acquire(1 + (runs.length - 1) / PlannerPool.PIECES_PER_CALL);
             assertThat(work.isUnderWay()).isFalse();
             assertThat(runs).containsOnly(job);
             work.finish();
         }
+    }
+
+    @Test
+    void theCallerLearnsOfThePiecesBeforeASlowOneAndOfNoneAfterIt() throws InterruptedException {
+        Semaphore progress = new Semaphore(0);
+        Semaphore slow = new Semaphore(0);
+        Semaphore others = new Semaphore(0);
+        IntConsumer hand = piece -> {
+            if (piece == 32) {
+                slow.acquireUninterruptibly();
+            }
+            runs[piece]++;
+            others.release();
+        };
+        SideWork work = new PlannerPool(8, progress::release).begin(runs.length, Collections.nCopies(3, hand));
+        others.acquire(runs.length - 1);
+        progress.acquire(2);
+
+        assertThat(work.isUnderWay()).isTrue();
+        assertThat(work.ended()).isEqualTo(32);
+        slow.release();
+        work.finish();
+        assertThat(runs).containsOnly(1);
     }
 
     @Test

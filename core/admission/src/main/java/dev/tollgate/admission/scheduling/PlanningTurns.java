@@ -29,9 +29,6 @@ public final class PlanningTurns {
     /** Fewer queries than this are planned in the order in which they came. */
     private static final int CROWD = 8;
 
-    /** Fewer are not worth a turn of their own. */
-    private static final int FEWEST_BOOKED_EARLY = 8;
-
     private record Ranked(Rank rank, Attempt attempt) {}
 
     private final LeaderContext context;
@@ -214,9 +211,9 @@ public final class PlanningTurns {
         }
     }
 
-    /** A few slow plans take as long as all the rest of a round, and the leader would otherwise wait for the last. */
+    /** The leader would otherwise stand idle until the last planner has woken and ended. */
     private boolean hasDraftsToBook() {
-        return drafts.readyUpTo() - bookedUpTo >= FEWEST_BOOKED_EARLY;
+        return drafts.readyUpTo() > bookedUpTo;
     }
 
     /** Unless the turn has {@code progressed} already, it plans at least one, however late it is. */
