@@ -1,5 +1,11 @@
 package dev.tollgate.formats;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.BiConsumer;
+import java.util.Map;
+import java.time.Instant;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Event;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import dev.tollgate.model.QueryRecord;
 import java.nio.charset.StandardCharsets;
@@ -16,8 +22,13 @@ public final class JsonWriter {
     /** From here on a double is written with an exponent. */
     private static final long PLAIN_BELOW = 10_000_000;
 
+    private static final byte[] TRUE = literal("true");
+    private static final byte[] FALSE = literal("false");
+
     private byte[] bytes = new byte[1024];
     private int size;
+    private @Nullable Instant lastTime;
+    private byte[] lastTimeJson = {};
 
     /** For {@link #raw(byte[])}. Its single quotes stand for double ones. */
     public static byte[] literal(String json) {
@@ -27,9 +38,14 @@ public final class JsonWriter {
     public JsonWriter value(Object value) {
         if (value instanceof QueryRecord record) {
             RecordJson.write(this, record);
-            return this;
+        } else if (value instanceof Event event) {
+            EventJson.write(this, event);
+        } else if (value instanceof Query query) {
+            QueryJson.write(this, query);
+        } else {
+            raw(Json.bytes(value));
         }
-        return raw(Json.bytes(value));
+        return this;
     }
 
     public JsonWriter raw(byte[] json) {
@@ -93,13 +109,45 @@ public final class JsonWriter {
         return raw(']');
     }
 
+    JsonWriter flag(boolean value) {
+        return raw(value ? TRUE : FALSE);
+    }
+
+    /** The events of one commit share theirs. */
+    JsonWriter time(Instant value) {
+        if (!value.equals(lastTime)) {
+            lastTime = value;
+            lastTimeJson = Json.bytes(value);
+        }
+        return raw(lastTimeJson);
+    }
+
+    <T> JsonWriter map(Map<String, T> values, BiConsumer<JsonWriter, T> each) {
+        int start = raw('{').size;
+        values.forEach((key, value) -> each.accept(separate(size - start).text(key).raw(':'), value));
+        return raw('}');
+    }
+
+    /** The field's name comes with its comma. */
+    <T> void ifSet(byte[] field, @Nullable T value, BiConsumer<JsonWriter, T> write) {
+        if (value != null) {
+            write.accept(raw(field), value);
+        }
+    }
+
     /** Goes before the element with that index. */
     JsonWriter separate(int index) {
         return index == 0 ? this : raw(',');
     }
 
-    int size() {
+    public int size() {
         return size;
+    }
+
+    /** Takes back all that was written since {@link #size} was that. */
+    public JsonWriter cutTo(int earlierSize) {
+        size = earlierSize;
+        return this;
     }
 
     /** All that was written, after which it is empty again. */

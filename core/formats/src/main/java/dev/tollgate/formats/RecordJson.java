@@ -7,7 +7,6 @@ import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.QueryRecord;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -16,16 +15,18 @@ import java.util.stream.Stream;
  */
 final class RecordJson {
     private static final byte[] ID = literal("{'id':");
-    private static final byte[] ADMIT = literal(",'decision':'admit','placement':{'parts':[");
+    private static final byte[] ADMIT = literal("'decision':'admit'");
+    private static final byte[] LATER_ID = literal(",'id':");
+    private static final byte[] PARTS = literal(",'placement':{'parts':[");
     private static final byte[] INPUT = literal("{'input':");
     private static final byte[] SHARE = literal(",'share':");
     private static final byte[] SITE = literal(",'site':");
     private static final byte[] ROUTE = literal(",'route':");
     private static final byte[] RESULT_ROUTE = literal(",'result_route':");
-    private static final byte[] MILLICORES = literal("],'reserved':{'millicores':{");
-    private static final byte[] KBPS = literal("},'kbps':{");
-    private static final byte[] RESOURCES = literal("},'resources':{");
-    private static final byte[] USD = literal("}},'usd':");
+    private static final byte[] MILLICORES = literal("],'reserved':{'millicores':");
+    private static final byte[] KBPS = literal(",'kbps':");
+    private static final byte[] RESOURCES = literal(",'resources':");
+    private static final byte[] USD = literal("},'usd':");
     private static final byte[] FLOOR = literal(",'floor':");
     private static final byte[] FINISH_WITHIN = literal(",'deadline':{'finish_within_s':");
     private static final byte[] RANK = literal(",'rank':");
@@ -49,7 +50,8 @@ final class RecordJson {
     private static final byte[] REPLACEMENTS = literal(",'replacements':");
     private static final byte[] SITES = literal(",'sites':");
     private static final byte[] CLAIMED = literal(",'claimed_usd':");
-    private static final byte[] REJECT = literal(",'decision':'reject','reason':");
+    private static final byte[] REJECT = literal("'decision':'reject'");
+    private static final byte[] REASON = literal(",'reason':");
     private static final byte[] RETRYABLE = literal(",'retryable':true");
     private static final byte[] NOT_RETRYABLE = literal(",'retryable':false");
     private static final byte[] VALUE_NEEDED = literal(",'value_needed':");
@@ -65,9 +67,9 @@ final class RecordJson {
     private RecordJson() {}
 
     static void write(JsonWriter out, QueryRecord record) {
-        out.raw(ID).text(record.id());
-        write(out, record.decision());
         boolean admitted = record.decision() instanceof Decision.Admission;
+        out.raw(ID).text(record.id()).raw(',').raw(admitted ? ADMIT : REJECT);
+        writeFields(out, record.decision());
         out.raw(admitted && record.mayRun() ? MAY_RUN : MAY_NOT_RUN);
         if (admitted && record.lease() != null) {
             write(out, record.lease());
@@ -75,8 +77,14 @@ final class RecordJson {
         out.raw('}');
     }
 
-    /** Its fields but for the ID, each after a comma. */
-    private static void write(JsonWriter out, Decision decision) {
+    static void write(JsonWriter out, Decision decision) {
+        out.raw('{').raw(decision instanceof Decision.Admission ? ADMIT : REJECT);
+        writeFields(out.raw(LATER_ID).text(decision.id()), decision);
+        out.raw('}');
+    }
+
+    /** All but its kind and its ID, each after a comma. */
+    private static void writeFields(JsonWriter out, Decision decision) {
         if (decision instanceof Decision.Admission admission) {
             write(out, admission.placement());
             out.raw(COST).number(admission.cost()).raw(THRESHOLD).number(admission.threshold());
@@ -86,7 +94,7 @@ final class RecordJson {
     }
 
     private static void write(JsonWriter out, Placement placement) {
-        out.raw(ADMIT);
+        out.raw(PARTS);
         List<Placement.Part> parts = placement.parts();
         for (int index = 0; index < parts.size(); index++) {
             Placement.Part part = parts.get(index);
@@ -95,10 +103,10 @@ final class RecordJson {
             out.raw(ROUTE).texts(part.route());
             out.raw(RESULT_ROUTE).texts(part.resultRoute()).raw('}');
         }
-        write(out.raw(MILLICORES), placement.reserved().millicores());
-        write(out.raw(KBPS), placement.reserved().kbps());
+        out.raw(MILLICORES).map(placement.reserved().millicores(), JsonWriter::whole);
+        out.raw(KBPS).map(placement.reserved().kbps(), JsonWriter::whole);
         if (!placement.reserved().resources().isEmpty()) {
-            writeBySite(out.raw(RESOURCES), placement.reserved().resources());
+            out.raw(RESOURCES).map(placement.reserved().resources(), (each, amounts) -> each.map(amounts, JsonWriter::number));
         }
         out.raw(USD).number(placement.usd());
         if (placement.floor() != 1) {
@@ -115,29 +123,14 @@ final class RecordJson {
         }
     }
 
-    private static void write(JsonWriter out, Map<String, Long> amounts) {
-        int start = out.size();
-        amounts.forEach((name, amount) ->
-                out.separate(out.size() - start).text(name).raw(':').whole(amount));
-    }
-
-    private static void writeBySite(JsonWriter out, Map<String, Map<String, Double>> resources) {
-        int start = out.size();
-        resources.forEach((site, amounts) -> {
-            int first = out.separate(out.size() - start)
-                    .text(site)
-                    .raw(':')
-                    .raw('{')
-                    .size();
-            amounts.forEach((name, amount) ->
-                    out.separate(out.size() - first).text(name).raw(':').number(amount));
-            out.raw('}');
-        });
-    }
-
     @SuppressWarnings("EnumOrdinal") // The table is made from the enum.
+    static void write(JsonWriter out, Lease.State state) {
+        out.raw(STATES[state.ordinal()]);
+    }
+
     private static void write(JsonWriter out, Lease lease) {
-        out.raw(STATE).raw(STATES[lease.state().ordinal()]).raw(REMAINING).number(lease.remainingS());
+        write(out.raw(STATE), lease.state());
+        out.raw(REMAINING).number(lease.remainingS());
         if (!lease.down().isEmpty()) {
             out.raw(DOWN).texts(lease.down());
         }
@@ -170,7 +163,7 @@ final class RecordJson {
     }
 
     private static void writeRejection(JsonWriter out, Decision.Rejection rejection) {
-        out.raw(REJECT).text(rejection.reason()).raw(rejection.retryable() ? RETRYABLE : NOT_RETRYABLE);
+        out.raw(REASON).text(rejection.reason()).raw(rejection.retryable() ? RETRYABLE : NOT_RETRYABLE);
         if (rejection.valueNeeded() != null) {
             out.raw(VALUE_NEEDED).number(rejection.valueNeeded());
         }

@@ -1,5 +1,8 @@
 package dev.tollgate.formats;
 
+import java.util.List;
+import dev.tollgate.model.Query;
+import dev.tollgate.model.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.QueryRecord;
@@ -18,6 +21,26 @@ class JsonWriterTest {
             assertThat(out.value(record).take())
                     .asString(StandardCharsets.UTF_8)
                     .isEqualTo(Json.text(record));
+        }
+    }
+
+    /** If a query or an event has gained a field, write it in {@link QueryJson} or {@link EventJson} too. */
+    @Test
+    void soAreQueriesAndEvents() {
+        RandomRecords random = new RandomRecords(2);
+        JsonWriter out = new JsonWriter();
+        for (int round = 0; round < 500; round++) {
+            Event.Release release = random.next(Event.Release.class);
+            for (Object value : List.of(
+                    random.next(Query.class),
+                    random.next(Event.Admit.class),
+                    release,
+                    random.next(Event.Reject.class, 1L, release.time()),
+                    random.next(Event.Loan.class))) {
+                assertThat(out.value(value).take())
+                        .asString(StandardCharsets.UTF_8)
+                        .isEqualTo(Json.text(value));
+            }
         }
     }
 }

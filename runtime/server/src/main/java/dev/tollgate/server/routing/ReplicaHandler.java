@@ -1,5 +1,7 @@
 package dev.tollgate.server.routing;
 
+import java.nio.charset.StandardCharsets;
+import dev.tollgate.formats.JsonWriter;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -12,7 +14,6 @@ import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.ReadingDesk;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.usage.UsageRange;
-import io.vertx.core.buffer.Buffer;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves what any node, this one too, brings to the replica in this process. */
 final class ReplicaHandler {
     private static final int FULL_PAGE_BYTES = 4 << 20;
+    private static final byte[] PAGE_END = JsonWriter.literal("]}");
     private static final Answer STILL_SUMMING = new Answer.Overloaded(Usage.STILL_SUMMING);
     private static final long MIB = 1 << 20;
     private static final String SOME_NODE = "another node";
@@ -196,22 +198,23 @@ final class ReplicaHandler {
         HistoryReader history = historyOf(range);
         Chronology chronology = history.chronology();
         String dates = Json.text(chronology);
-        Buffer page = Buffer.buffer("{\"now\":\"" + now + "\","
+        String start = "{\"now\":\"" + now + "\","
                 + (chronology.equals(Chronology.NONE) ? "" : dates.substring(1, dates.length() - 1) + ",")
-                + "\"events\":[");
+                + "\"events\":[";
+        JsonWriter page = new JsonWriter().raw(start.getBytes(StandardCharsets.UTF_8));
         int count = 0;
         for (List<Event> events = history.events(range.after(), range.limit());
                 !events.isEmpty();
                 events = history.events(range.after() + count, range.limit() - count)) {
             for (Event event : events) {
-                byte[] json = Json.bytes(event);
-                if (count > 0 && page.length() + json.length + ",]}".length() > FULL_PAGE_BYTES) {
-                    return page.appendString("]}").getBytes();
+                int before = page.size();
+                (count == 0 ? page : page.raw(',')).value(event);
+                if (count++ > 0 && page.size() + PAGE_END.length > FULL_PAGE_BYTES) {
+                    return page.cutTo(before).raw(PAGE_END).take();
                 }
-                page.appendString(count++ == 0 ? "" : ",").appendBytes(json);
             }
         }
-        return page.appendString("]}").getBytes();
+        return page.raw(PAGE_END).take();
     }
 
     private void reply(Envelope.Ask ask, Answer answer, byte @Nullable [] page, WayBack back) {
