@@ -79,7 +79,8 @@ class PlannerThreadsTest {
         assertThat(cell.results.values())
                 .hasSize(6)
                 .allMatch(result -> result.outcome().equals("admit"));
-        assertThat(IntStream.range(0, 5).mapToObj(number -> cell.results.get("q" + number).atS() < 2.1))
+        assertThat(IntStream.range(0, 5)
+                        .mapToObj(number -> cell.results.get("q" + number).atS() < 2.1))
                 .containsExactly(true, true, false, false, false);
     }
 

@@ -5,16 +5,13 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.ObjectReader;
 import dev.tollgate.model.InvalidInputException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
-/** Writes and reads {@code {"FIELD": [a, b]}}, or cuts it up so that each entry can be read, and fail, alone. */
+/** Cuts up {@code {"FIELD": [a, b]}}, so that each entry can be read, and fail, alone. */
 public final class JsonList {
     private static final JsonFactory SYNTAX_ONLY = JsonFactory.builder()
             .streamReadConstraints(StreamReadConstraints.builder()
@@ -27,24 +24,7 @@ public final class JsonList {
     /** Far beyond any valid entry. Jackson needs memory for each level. */
     private static final int MOST_DEPTH = 100;
 
-    private static final ObjectReader WITHIN_A_DOCUMENT =
-            Json.STRICT.reader().without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
-
     private JsonList() {}
-
-    /** All the entries in one pass, which takes two thirds of the time. Null if anything at all is wrong. */
-    public static <T> @Nullable List<T> parseIfSound(byte[] json, String field, Class<T> type) {
-        try (JsonParser parser = Json.STRICT.createParser(json)) {
-            enterList(parser, field);
-            List<T> entries = WITHIN_A_DOCUMENT
-                    .forType(Json.STRICT.getTypeFactory().constructCollectionType(ArrayList.class, type))
-                    .readValue(parser);
-            leaveList(parser, field);
-            return entries.contains(null) ? null : entries;
-        } catch (IOException | InvalidInputException unsound) {
-            return null;
-        }
-    }
 
     /** Stops at the first entry past {@code limit}, so the caller can tell that there were too many. */
     public static List<byte[]> split(byte[] json, String field, int limit) {

@@ -1,16 +1,16 @@
 package dev.tollgate.formats;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.BiConsumer;
-import java.util.Map;
-import java.time.Instant;
-import dev.tollgate.model.Query;
-import dev.tollgate.model.Event;
 import com.fasterxml.jackson.core.io.NumberOutput;
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.nio.charset.StandardCharsets;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives the same bytes as {@link Json#bytes}, for answers that are written many thousand times a second. The caller
@@ -124,7 +124,8 @@ public final class JsonWriter {
 
     <T> JsonWriter map(Map<String, T> values, BiConsumer<JsonWriter, T> each) {
         int start = raw('{').size;
-        values.forEach((key, value) -> each.accept(separate(size - start).text(key).raw(':'), value));
+        values.forEach(
+                (key, value) -> each.accept(separate(size - start).text(key).raw(':'), value));
         return raw('}');
     }
 

@@ -106,7 +106,8 @@ final class RecordJson {
         out.raw(MILLICORES).map(placement.reserved().millicores(), JsonWriter::whole);
         out.raw(KBPS).map(placement.reserved().kbps(), JsonWriter::whole);
         if (!placement.reserved().resources().isEmpty()) {
-            out.raw(RESOURCES).map(placement.reserved().resources(), (each, amounts) -> each.map(amounts, JsonWriter::number));
+            out.raw(RESOURCES)
+                    .map(placement.reserved().resources(), (each, amounts) -> each.map(amounts, JsonWriter::number));
         }
         out.raw(USD).number(placement.usd());
         if (placement.floor() != 1) {

@@ -1,13 +1,13 @@
 package dev.tollgate.formats;
 
-import java.util.List;
-import dev.tollgate.model.Query;
-import dev.tollgate.model.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.Event;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.testing.RandomRecords;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class JsonWriterTest {

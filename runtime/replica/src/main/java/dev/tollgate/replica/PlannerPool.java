@@ -1,6 +1,5 @@
 package dev.tollgate.replica;
 
-import java.util.concurrent.atomic.AtomicIntegerArray;
 import dev.tollgate.admission.SideWork;
 import dev.tollgate.replica.store.Threads;
 import java.util.List;
@@ -9,6 +8,7 @@ import java.util.concurrent.Phaser;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

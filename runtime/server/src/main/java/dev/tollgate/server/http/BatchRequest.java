@@ -62,10 +62,10 @@ final class BatchRequest {
         results.flushSoon();
     }
 
-    /** Each gives its op, or throws its own fault. No entry of a short body can be too long. */
+    /** Each gives its op, or throws its own fault. */
     private static List<Supplier<Op>> entriesOf(byte[] body) {
         List<Supplier<Op>> entries = new ArrayList<>();
-        List<Op> sound = body.length <= Limits.QUERY_BYTES ? JsonList.parseIfSound(body, "ops", Op.class) : null;
+        List<Op> sound = PlainOps.readIfSound(body);
         if (sound != null) {
             sound.forEach(op -> entries.add(() -> op));
         } else {

@@ -13,6 +13,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Json;
+import dev.tollgate.formats.PlainJson;
+import dev.tollgate.formats.PlainQueries;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Allowances;
 import dev.tollgate.model.Capability;
@@ -237,18 +239,18 @@ final class QueryEndpoints {
     }
 
     private void complete(HttpExchange exchange) {
-        Completion body = optionalBody(exchange, Completion.class);
+        Completion body = optionalBody(exchange, Completion.class, new Completion(null, null));
         run(exchange, new Op(COMPLETE, exchange.variable(), null, body.actual(), body.holder()));
     }
 
     private void cancel(HttpExchange exchange) {
-        Cancellation body = optionalBody(exchange, Cancellation.class);
+        Cancellation body = optionalBody(exchange, Cancellation.class, new Cancellation(null));
         run(exchange, new Op(CANCEL, exchange.variable(), null, null, body.holder()));
     }
 
-    private static <T> T optionalBody(HttpExchange exchange, Class<T> type) {
+    private static <T> T optionalBody(HttpExchange exchange, Class<T> type, T ifEmpty) {
         boolean empty = new String(exchange.body(), StandardCharsets.UTF_8).isBlank();
-        return Json.parse(empty ? "{}".getBytes(StandardCharsets.UTF_8) : exchange.body(), type);
+        return empty ? ifEmpty : Json.parse(exchange.body(), type);
     }
 
     private void resume(HttpExchange exchange) {
@@ -308,6 +310,10 @@ final class QueryEndpoints {
     }
 
     private static Query query(byte[] body, String idIfAbsent) {
+        Query plain = PlainJson.read(body, in -> PlainQueries.read(in, idIfAbsent));
+        if (plain != null) {
+            return plain;
+        }
         try {
             return Json.parse(body, Query.class);
         } catch (InvalidInputException fault) {

@@ -1,11 +1,10 @@
 package dev.tollgate.server.routing;
 
-import java.nio.charset.StandardCharsets;
-import dev.tollgate.formats.JsonWriter;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.formats.Json;
+import dev.tollgate.formats.JsonWriter;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Event;
@@ -14,6 +13,7 @@ import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.ReadingDesk;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.server.usage.UsageRange;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
