@@ -103,7 +103,7 @@ final class Engine implements Closeable {
         RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper, tls), properties, parameters);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (services, types) -> services.channelFactory(() -> RaftListener.newChannel(tls != null))
+                (services, types) -> services
                         .addService(CallerCheck.around(new CheckpointService(data, checkpoints), tls))
                         .addService(CallerCheck.around(new LogService(log, participant.incarnation), tls))
                         .addService(CallerCheck.around(events, tls))
@@ -135,6 +135,7 @@ final class Engine implements Closeable {
     void start(Runnable onStranger) throws IOException {
         server.start();
         SafeTermStorage.install(log.division(), new TermFile(participant.data), listener::failed);
+        HandOffs.install(log.division());
         keeper.start();
         CheckQuorum checkQuorum = new CheckQuorum(log, participant.poller);
         List<Chore> chores = List.of(

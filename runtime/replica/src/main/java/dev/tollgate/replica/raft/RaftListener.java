@@ -1,5 +1,9 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.replica.wire.WireTls;
+import dev.tollgate.replica.wire.Wire;
+import dev.tollgate.replica.wire.SharedPort;
+import org.jspecify.annotations.Nullable;
 import dev.tollgate.transport.Handshakes;
 import org.apache.ratis.thirdparty.io.netty.channel.Channel;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
@@ -22,9 +26,9 @@ final class RaftListener extends ChannelInboundHandlerAdapter {
 
     private RaftListener() {}
 
-    static ServerChannel newChannel(boolean secure) {
-        ServerChannel channel = new NioServerSocketChannel();
-        if (secure) {
+    static ServerChannel newChannel(@Nullable WireTls tls, Wire.Receiver wires) {
+        ServerChannel channel = new SharedPort(tls, wires);
+        if (tls != null) {
             channel.attr(HANDSHAKES).set(new Handshakes<>(RaftListener::closeSoon));
         }
         channel.pipeline().addLast(new RaftListener());

@@ -1,5 +1,6 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.replica.wire.WireTls;
 import dev.tollgate.transport.OpenConnections;
 import dev.tollgate.transport.Tls;
 import javax.net.ssl.SSLEngine;
@@ -33,14 +34,22 @@ final class RaftTls extends DelegatingSslContext {
         return new RaftTls(GrpcUtil.buildSslContextForServer(configOf(tls)), tls);
     }
 
-    /** A resumed session bears its first certificates, so after a revocation each new try would be closed too. */
     static SslContext forClient(Tls tls) {
+        return new RaftTls(clientContext(tls), tls);
+    }
+
+    static WireTls forWires(Tls tls) {
+        return new WireTls(GrpcUtil.buildSslContextForServer(configOf(tls)), clientContext(tls), tls.connections());
+    }
+
+    /** A resumed session bears its first certificates, so after a revocation each new try would be closed too. */
+    private static SslContext clientContext(Tls tls) {
         SslContext context = GrpcUtil.buildSslContextForClient(configOf(tls));
         context.sessionContext().setSessionTimeout(1); // The JDK's cache cannot be turned off.
         if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
             sessions.setSessionCacheEnabled(false);
         }
-        return new RaftTls(context, tls);
+        return context;
     }
 
     /** Both ends show a certificate. Native handshakes cost a fraction of the JDK's. */

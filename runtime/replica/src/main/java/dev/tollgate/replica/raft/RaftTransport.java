@@ -1,5 +1,6 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.replica.wire.WireTls;
 import dev.tollgate.transport.Tls;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.Parameters;
@@ -15,7 +16,7 @@ import org.apache.ratis.server.leader.LeaderState;
 import org.apache.ratis.server.leader.LogAppender;
 import org.jspecify.annotations.Nullable;
 
-/** Ratis's gRPC transport, with the {@link InboundFilter}, {@link OutboundFilter} and {@link Appender} fitted. */
+/** Ratis's gRPC transport, with the {@link InboundFilter}, {@link OutboundFilter}, {@link Appender} and wires fitted. */
 public final class RaftTransport implements RpcType {
     private static final String PARTS = "tollgate.transport";
 
@@ -47,15 +48,19 @@ public final class RaftTransport implements RpcType {
 
             @Override
             public RaftServerRpc newRaftServerRpc(RaftServer server) {
-                RaftServer gated = InboundFilter.around(server, parts.participant, parts.keeper);
+                InboundFilter filter = new InboundFilter(server, parts.participant, parts.keeper);
+                WireTls wireTls = parts.tls == null ? null : RaftTls.forWires(parts.tls);
+                WireService wires = new WireService(filter, parts.participant.incarnation);
                 GrpcServicesImpl.Builder grpc = GrpcServicesImpl.newBuilder()
-                        .setServer(gated)
-                        .setCustomizer(GrpcConfigKeys.Server.servicesCustomizer(parameters));
+                        .setServer(filter.asServer())
+                        .setCustomizer((services, types) -> GrpcConfigKeys.Server.servicesCustomizer(parameters)
+                                .customize(services, types)
+                                .channelFactory(() -> RaftListener.newChannel(wireTls, wires)));
                 if (parts.tls != null) {
                     grpc.setServerSslContextForServer(RaftTls.forServer(parts.tls))
                             .setServerSslContextForClient(RaftTls.forClient(parts.tls));
                 }
-                return new OutboundFilter(grpc.build(), parts.addresses, parts.participant);
+                return new OutboundFilter(grpc.build(), parts.addresses, parts.participant, wireTls);
             }
 
             @Override

@@ -3,6 +3,8 @@ package dev.tollgate.replica.raft;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import java.io.IOException;
+import org.apache.ratis.thirdparty.com.google.common.net.HostAndPort;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLDecoder;
@@ -47,6 +49,15 @@ final class ReplicaAddresses implements AutoCloseable {
 
     String target(String name) {
         return SCHEME + "://" + key + "/" + URLEncoder.encode(name, UTF_8);
+    }
+
+    InetSocketAddress unresolved(String name) throws IOException {
+        String address = byName.get(name);
+        if (address == null) {
+            throw new IOException("no address is known for " + name);
+        }
+        HostAndPort parts = HostAndPort.fromString(address);
+        return InetSocketAddress.createUnresolved(parts.getHost(), parts.getPort());
     }
 
     @Override
