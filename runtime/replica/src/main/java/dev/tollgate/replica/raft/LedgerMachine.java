@@ -502,7 +502,7 @@ final class LedgerMachine extends BaseStateMachine {
     @Override
     public CompletableFuture<Void> flush(long index) {
         try {
-            logFolder.syncIfChanged(log.division().getInfo().getCurrentTerm());
+            logFolder.syncIfChanged(log.term(), log.openSegment());
             return CompletableFuture.completedFuture(null);
         } catch (IOException fault) {
             return CompletableFuture.failedFuture(fault);
