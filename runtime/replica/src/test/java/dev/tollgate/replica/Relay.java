@@ -2,6 +2,9 @@ package dev.tollgate.replica;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Predicate;
 import dev.tollgate.replica.store.Threads;
 import java.io.Closeable;
 import java.io.IOException;
@@ -22,6 +25,8 @@ import org.apache.ratis.util.IOUtils;
 
 /** Carries one replica's connections to another, with a delay. It can be cut. */
 final class Relay implements Closeable {
+    private static final byte WIRE_MARK = (byte) 0xF7;
+
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Set<Socket> open = ConcurrentHashMap.newKeySet();
     private final int target;
@@ -30,6 +35,8 @@ final class Relay implements Closeable {
     private volatile long openingMs;
     private volatile String banned;
     private volatile boolean caughtOne;
+    private volatile boolean swallowsWireRequests;
+    private volatile boolean swallowsWireReplies;
 
     Relay(int target, long delayMs) throws IOException {
         this.target = target;
@@ -58,6 +65,12 @@ final class Relay implements Closeable {
         banned = text;
     }
 
+    /** Loses all that comes back over wires, and maybe all that is sent, and closes nothing. gRPC passes. */
+    void silenceWires(boolean requestsToo) {
+        swallowsWireRequests = requestsToo;
+        swallowsWireReplies = true;
+    }
+
     boolean hasEnforcedBan() {
         return caughtOne;
     }
@@ -73,8 +86,12 @@ final class Relay implements Closeable {
                 }
                 Socket to = new Socket(InetAddress.getLoopbackAddress(), target);
                 open.addAll(List.of(from, to));
-                pipe(from, to);
-                pipe(to, from);
+                AtomicReference<Byte> first = new AtomicReference<>();
+                pipe(from, to, piece -> {
+                    first.compareAndSet(null, piece[0]);
+                    return swallowsWireRequests && first.get() == WIRE_MARK;
+                });
+                pipe(to, from, piece -> swallowsWireReplies && Objects.equals(first.get(), WIRE_MARK));
                 setCut(cut);
             } catch (IOException refused) {
                 Optional.ofNullable(from).ifPresent(this::drop);
@@ -82,12 +99,12 @@ final class Relay implements Closeable {
         }
     }
 
-    private void pipe(Socket from, Socket to) throws IOException {
+    private void pipe(Socket from, Socket to, Predicate<byte[]> swallows) throws IOException {
         to.setTcpNoDelay(true);
-        Threads.named("relay").newThread(() -> copy(from, to)).start();
+        Threads.named("relay").newThread(() -> copy(from, to, swallows)).start();
     }
 
-    private void copy(Socket from, Socket to) {
+    private void copy(Socket from, Socket to, Predicate<byte[]> swallows) {
         ScheduledExecutorService line = Executors.newSingleThreadScheduledExecutor(Threads.named("relay"));
         long opensAtNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(openingMs);
         while (System.nanoTime() < opensAtNanos) {
@@ -102,7 +119,9 @@ final class Relay implements Closeable {
                     caughtOne = true;
                     break;
                 }
-                Future<?> unused = line.schedule(() -> send(piece, to), delayMs, TimeUnit.MILLISECONDS);
+                if (!swallows.test(piece)) {
+                    Future<?> unused = line.schedule(() -> send(piece, to), delayMs, TimeUnit.MILLISECONDS);
+                }
             }
         } catch (IOException closed) {
             drop(from);
