@@ -1,5 +1,6 @@
 package dev.tollgate.replica;
 
+import org.apache.ratis.util.function.CheckedRunnable;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import java.io.IOException;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * What one commit costs five replicas in one process: its wait, and the CPU and the runs of each kind of thread. Each commit
  * is one cancelled ID, and comes after the last has been answered. It needs Linux.
  *
- * <p>Arguments: FOLDER COMMITS_TO_WARM_UP COMMITS PAUSE_MICROS
+ * <p>Arguments: FOLDER COMMITS_TO_WARM_UP COMMITS PAUSE_MICROS, and {@code floor} to measure {@link CommitFloor} instead.
  */
 public final class CommitBenchmark {
     private record Use(String kind, long nanos, long runs) {
@@ -33,26 +34,38 @@ public final class CommitBenchmark {
 
     private CommitBenchmark() {}
 
-    public static void main(String[] arguments) throws IOException {
-        int commits = Integer.parseInt(arguments[2]);
-        try (TestCell cell = new TestCell(Path.of(arguments[0]), 5, TestCell.PLAIN, TestCell.DIRECT).startAll()) {
+    public static void main(String[] arguments) throws Exception {
+        Path root = Path.of(arguments[0]);
+        if (arguments.length > 4 && arguments[4].equals("floor")) {
+            measure(new CommitFloor(root)::commit, arguments);
+            return;
+        }
+        try (TestCell cell = new TestCell(root, 5, TestCell.PLAIN, TestCell.DIRECT).startAll()) {
             cell.awaitAgreement();
             Replica leader = cell.get(cell.leader());
-            commit(leader, "warm", Integer.parseInt(arguments[1]), 0);
-            Map<Path, Use> before = threads();
-            long first = leader.committed().index();
-            long[] waits = commit(leader, "timed", commits, 1000 * Long.parseLong(arguments[3]));
-            report(before, threads(), leader.committed().index() - first, waits);
+            measure(
+                    () -> {
+                        if (!(TestCell.ask(leader, new Request.Cancel("q" + System.nanoTime()))
+                                instanceof Answer.Recorded)) {
+                            throw new IllegalStateException("The leader has changed.");
+                        }
+                    },
+                    arguments);
         }
     }
 
-    private static long[] commit(Replica leader, String prefix, int count, long pauseNanos) {
+    static void measure(CheckedRunnable<Exception> commit, String[] arguments) throws Exception {
+        waits(commit, Integer.parseInt(arguments[1]), 0);
+        Map<Path, Use> before = threads();
+        long[] waits = waits(commit, Integer.parseInt(arguments[2]), 1000 * Long.parseLong(arguments[3]));
+        report(before, threads(), waits.length, waits);
+    }
+
+    private static long[] waits(CheckedRunnable<Exception> commit, int count, long pauseNanos) throws Exception {
         long[] waits = new long[count];
         for (int number = 0; number < count; number++) {
             long start = System.nanoTime();
-            if (!(TestCell.ask(leader, new Request.Cancel(prefix + number)) instanceof Answer.Recorded)) {
-                throw new IllegalStateException("The leader has changed.");
-            }
+            commit.run();
             waits[number] = System.nanoTime() - start;
             LockSupport.parkNanos(pauseNanos);
         }
