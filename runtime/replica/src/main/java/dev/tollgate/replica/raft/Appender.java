@@ -43,12 +43,6 @@ final class Appender extends LogAppenderBase implements Line.Listener {
     /** A follower that lacks no more entries than this keeps up, so they are still in memory. */
     private static final int KEEPING_UP_ENTRIES = 4;
 
-    /** A follower whose acknowledgements come after the commit gets its entries together, this often. */
-    private static final long SPARE_MS = Long.getLong("tollgate.spareMs", 0);
-
-    private boolean isSpare;
-    private boolean looksSoon;
-
     private final LedgerMachine machine;
     private final Committer committer;
     private final Wakeup wakeup = new Wakeup(this);
@@ -116,10 +110,6 @@ final class Appender extends LogAppenderBase implements Line.Listener {
             if (firstInLog != null || getHeartbeatWaitTimeMs() <= 0) {
                 sendHeartbeat();
             }
-            looksSoon = restMs() > 0;
-            if (looksSoon) {
-                return restMs() + 1;
-            }
             if (firstInLog == null && !isOutOfTouch && sendEntries()) {
                 return 0;
             }
@@ -147,9 +137,6 @@ final class Appender extends LogAppenderBase implements Line.Listener {
             if (msUntilRetry() > 0) {
                 return true;
             }
-            if (restMs() > 0) {
-                return looksSoon;
-            }
             boolean keepsUp = getFollower().getNextIndex() >= getRaftLog().getNextIndex() - KEEPING_UP_ENTRIES;
             return lines.isOnWire() && keepsUp && !shouldInstallSnapshot(true) && sendEntries() && !isBehind();
         } catch (IOException | RuntimeException fault) {
@@ -158,10 +145,6 @@ final class Appender extends LogAppenderBase implements Line.Listener {
         } finally {
             lock.unlock();
         }
-    }
-
-    private long restMs() {
-        return isSpare ? SPARE_MS - getFollower().getLastRpcSendTime().elapsedTimeMs() : 0;
     }
 
     @Override
@@ -270,7 +253,6 @@ final class Appender extends LogAppenderBase implements Line.Listener {
             follower.updateCommitIndex(reply.getFollowerCommit());
             boolean more = follower.updateMatchIndex(reply.getMatchIndex());
             if (more) {
-                isSpare = reply.getMatchIndex() <= getRaftLog().getLastCommittedIndex();
                 follower.updateNextIndex(reply.getMatchIndex() + 1);
             }
             return more;
