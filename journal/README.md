@@ -61,6 +61,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Founding, and cells that go back in time](founding.md)
 - [Every message names its recipient](addressed-messages.md)
 - [Replicating the ledger](replication.md)
+- [A cheaper commit](cheaper-commit.md)
 - [Replicas compare their ledgers](replicas-compare-ledgers.md)
 - [The restart rule](restart-rule.md)
 - [Standbys take the places of dead voters](standbys.md)

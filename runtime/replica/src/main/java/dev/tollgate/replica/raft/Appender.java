@@ -1,5 +1,6 @@
 package dev.tollgate.replica.raft;
 
+import org.slf4j.event.Level;
 import dev.tollgate.transport.Errors;
 import java.io.IOException;
 import java.time.Duration;
@@ -270,7 +271,8 @@ final class Appender extends LogAppenderBase implements Line.Listener {
     public void broke(Line line, Throwable cause) {
         locked(() -> {
             if (lines.has(line)) {
-                FAULTS.debug("{} has lost a line.", this, cause);
+                Level level = line instanceof WireLine ? Level.INFO : Level.DEBUG;
+                FAULTS.atLevel(level).log("A connection for entries to {} has ended: {}", getFollowerId(), cause.toString());
                 if (lines.drop(line)) {
                     beginAt(Math.max(getFollower().getMatchIndex() + 1, beganAtIndex));
                     lineWasBroken = true;
