@@ -1,6 +1,7 @@
 package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Proxy;
@@ -8,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -31,12 +33,22 @@ class ClosingTest {
             holdNewConnectionsUntilShutdown(cell.get(0));
             InetSocketAddress port =
                     NetUtils.createSocketAddr(cell.config(0).listen().raft());
-            try (Socket caller = new Socket()) {
+            try (Socket silent = new Socket(port.getAddress(), port.getPort());
+                    Socket wire = new Socket(port.getAddress(), port.getPort());
+                    Socket caller = new Socket()) {
+                wire.getOutputStream().write(Relay.WIRE_MARK);
+                assertThat(wire.getInputStream().read()).as("its greeting").isNotNegative();
                 caller.connect(port);
+                // gRPC is given a connection once its first byte has come.
+                caller.getOutputStream().write('P');
                 arrived.await();
 
                 assertThat(CompletableFuture.runAsync(() -> cell.stop(0), task -> new Thread(task).start()))
                         .succeedsWithin(Duration.ofSeconds(40));
+                for (Socket other : List.of(silent, wire)) {
+                    other.setSoTimeout(5000);
+                    assertThatNoException().isThrownBy(other.getInputStream()::readAllBytes);
+                }
             }
         }
     }

@@ -1,6 +1,5 @@
 package dev.tollgate.replica;
 
-import org.apache.ratis.util.function.CheckedRunnable;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.apache.ratis.util.function.CheckedRunnable;
 
 /**
  * What one commit costs five replicas in one process: its wait, and the CPU and the runs of each kind of thread. Each commit

@@ -2,9 +2,6 @@ package dev.tollgate.replica;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import java.util.Objects;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Predicate;
 import dev.tollgate.replica.store.Threads;
 import java.io.Closeable;
 import java.io.IOException;
@@ -13,6 +10,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -20,12 +18,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Predicate;
 import org.apache.ratis.util.IOUtils;
 
 /** Carries one replica's connections to another, with a delay. It can be cut. */
 final class Relay implements Closeable {
-    private static final byte WIRE_MARK = (byte) 0xF7;
+    static final byte WIRE_MARK = (byte) 0xF7;
 
     private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
     private final Set<Socket> open = ConcurrentHashMap.newKeySet();

@@ -2,11 +2,11 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.formats.Documents;
+import dev.tollgate.formats.Revocations;
 import dev.tollgate.replica.wire.SharedPort;
 import dev.tollgate.replica.wire.Wire;
 import dev.tollgate.replica.wire.WireTls;
-import dev.tollgate.formats.Documents;
-import dev.tollgate.formats.Revocations;
 import dev.tollgate.transport.Tls;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -35,8 +35,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class WireTest {
-    private static final int MARK = 0xF7;
-
     private final NioEventLoopGroup loop = new NioEventLoopGroup(1);
     private final List<AutoCloseable> toClose = new ArrayList<>();
     private final End server = new End(true);
@@ -172,7 +170,7 @@ class WireTest {
     private Socket plainWire(InetSocketAddress port) throws IOException {
         Socket socket = new Socket(port.getAddress(), port.getPort());
         toClose.add(socket);
-        socket.getOutputStream().write(MARK);
+        socket.getOutputStream().write(Relay.WIRE_MARK);
         return socket;
     }
 

@@ -1,6 +1,5 @@
 package dev.tollgate.replica.raft;
 
-import org.slf4j.event.Level;
 import dev.tollgate.transport.Errors;
 import java.io.IOException;
 import java.time.Duration;
@@ -25,6 +24,7 @@ import org.apache.ratis.server.raftlog.RaftLogIOException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
 /**
  * Feeds one follower, and allows that it may lose what it has acknowledged. While the follower keeps up, the thread that logs an
@@ -272,7 +272,8 @@ final class Appender extends LogAppenderBase implements Line.Listener {
         locked(() -> {
             if (lines.has(line)) {
                 Level level = line instanceof WireLine ? Level.INFO : Level.DEBUG;
-                FAULTS.atLevel(level).log("A connection for entries to {} has ended: {}", getFollowerId(), cause.toString());
+                FAULTS.atLevel(level)
+                        .log("A connection for entries to {} has ended: {}", getFollowerId(), cause.toString());
                 if (lines.drop(line)) {
                     beginAt(Math.max(getFollower().getMatchIndex() + 1, beganAtIndex));
                     lineWasBroken = true;

@@ -103,8 +103,8 @@ final class Engine implements Closeable {
         RaftTransport.install(new RaftTransport.Parts(addresses, participant, keeper, tls), properties, parameters);
         GrpcConfigKeys.Server.setServicesCustomizer(
                 parameters,
-                (services, types) -> services
-                        .addService(CallerCheck.around(new CheckpointService(data, checkpoints), tls))
+                (services, types) -> services.addService(
+                                CallerCheck.around(new CheckpointService(data, checkpoints), tls))
                         .addService(CallerCheck.around(new LogService(log, participant.incarnation), tls))
                         .addService(CallerCheck.around(events, tls))
                         .addTransportFilter(participant.connectionWatch()));

@@ -1,9 +1,8 @@
 package dev.tollgate.replica.raft;
 
-import dev.tollgate.replica.wire.WireTls;
-import dev.tollgate.replica.wire.Wire;
 import dev.tollgate.replica.wire.SharedPort;
-import org.jspecify.annotations.Nullable;
+import dev.tollgate.replica.wire.Wire;
+import dev.tollgate.replica.wire.WireTls;
 import dev.tollgate.transport.Handshakes;
 import org.apache.ratis.thirdparty.io.netty.channel.Channel;
 import org.apache.ratis.thirdparty.io.netty.channel.ChannelHandlerContext;
@@ -11,9 +10,9 @@ import org.apache.ratis.thirdparty.io.netty.channel.ChannelInboundHandlerAdapter
 import org.apache.ratis.thirdparty.io.netty.channel.ServerChannel;
 import org.apache.ratis.thirdparty.io.netty.channel.group.ChannelGroup;
 import org.apache.ratis.thirdparty.io.netty.channel.group.DefaultChannelGroup;
-import org.apache.ratis.thirdparty.io.netty.channel.socket.nio.NioServerSocketChannel;
 import org.apache.ratis.thirdparty.io.netty.util.AttributeKey;
 import org.apache.ratis.thirdparty.io.netty.util.concurrent.ImmediateEventExecutor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ends every connection to the Raft port as that port closes. gRPC's own order to close is lost on a connection that it

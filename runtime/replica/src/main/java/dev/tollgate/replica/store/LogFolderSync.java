@@ -1,10 +1,10 @@
 package dev.tollgate.replica.store;
 
 import dev.tollgate.transport.Monotonic;
-import org.jspecify.annotations.Nullable;
 import java.io.File;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Ratis syncs its files but never their folder, so a power loss could take a new segment or term away whole. */
 public final class LogFolderSync {

@@ -72,8 +72,8 @@ final class Cipher implements AutoCloseable {
     void open(IntFunction<ByteBuffer> room, CheckedRunnable<IOException> answer) throws IOException {
         sealed.flip();
         for (boolean more = true; more; ) {
-            SSLEngineResult result = checked(
-                    engine.unwrap(sealed, room.apply(engine.getSession().getApplicationBufferSize())));
+            SSLEngineResult result =
+                    checked(engine.unwrap(sealed, room.apply(engine.getSession().getApplicationBufferSize())));
             HandshakeStatus next = result.getHandshakeStatus();
             if (next == HandshakeStatus.NEED_TASK) {
                 runTasks();
