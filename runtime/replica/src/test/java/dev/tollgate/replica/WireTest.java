@@ -48,7 +48,7 @@ class WireTest {
         for (AutoCloseable open : toClose) {
             open.close();
         }
-        loop.shutdownGracefully(0, 5, TimeUnit.SECONDS).sync();
+        loop.shutdownGracefully(0, 5, TimeUnit.SECONDS).get();
     }
 
     @ParameterizedTest
@@ -174,12 +174,12 @@ class WireTest {
         return socket;
     }
 
-    private InetSocketAddress listen(WireTls tls) throws InterruptedException {
+    private InetSocketAddress listen(WireTls tls) throws Exception {
         SharedPort port = new SharedPort(tls, server);
-        loop.register(port).sync();
-        toClose.add(() -> port.close().sync());
-        port.bind(new InetSocketAddress("127.0.0.1", 0)).sync();
-        return new InetSocketAddress("127.0.0.1", port.localAddress().getPort());
+        loop.register(port).get();
+        toClose.add(() -> port.close().get());
+        port.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).get();
+        return new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), port.localAddress().getPort());
     }
 
     private WireTls tls(String name, Certificates issuer, Certificates trusted, String host) throws Exception {
