@@ -179,7 +179,9 @@ class WireTest {
         loop.register(port).get();
         toClose.add(() -> port.close().get());
         port.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0)).get();
-        return new InetSocketAddress(InetAddress.getByAddress(new byte[] {127, 0, 0, 1}), port.localAddress().getPort());
+        return new InetSocketAddress(
+                InetAddress.getByAddress(new byte[] {127, 0, 0, 1}),
+                port.localAddress().getPort());
     }
 
     private WireTls tls(String name, Certificates issuer, Certificates trusted, String host) throws Exception {
