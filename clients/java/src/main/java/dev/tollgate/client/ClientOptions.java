@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param followSpeeds the program keeps its work to {@link Reservation#speed}. If not, its queries reserve in full.
  *     With it, more of them end on time. It is off since a program that ignores speeds would use cores that are not its
  *     own. Turn it on once the program obeys them. See journal/holders-and-speeds.md.
+ * @param cancelStopped false: a query that is preempted or gives up is only lost. It keeps its memory and GPUs until the
+ *     caller cancels it, which suits work that is slow to stop.
  */
 public record ClientOptions(
         List<URI> urls,
@@ -34,7 +36,8 @@ public record ClientOptions(
         Consumer<Exchange> recorder,
         Batching batching,
         boolean retryBusy,
-        boolean followSpeeds) {
+        boolean followSpeeds,
+        boolean cancelStopped) {
     /** The cure for a malformed address. */
     public static final String URL_FORM =
             "Write it as https://HOST:PORT, or http://127.0.0.1:PORT for a local cluster.";
@@ -63,7 +66,7 @@ public record ClientOptions(
 
     public static ClientOptions of(List<URI> urls) {
         return new ClientOptions(
-                urls, null, null, null, Duration.ofSeconds(60), exchange -> {}, Batching.ADAPTIVE, true, false);
+                urls, null, null, null, Duration.ofSeconds(60), exchange -> {}, Batching.ADAPTIVE, true, false, true);
     }
 
     public static ClientOptions of(String url) {
@@ -72,11 +75,11 @@ public record ClientOptions(
 
     public ClientOptions withUrls(List<URI> other) {
         return new ClientOptions(
-                other, token, tokenFile, authority, patience, recorder, batching, retryBusy, followSpeeds);
+                other, token, tokenFile, authority, patience, recorder, batching, retryBusy, followSpeeds, cancelStopped);
     }
 
     public ClientOptions withToken(@Nullable String other) {
-        return new ClientOptions(urls, other, null, authority, patience, recorder, batching, retryBusy, followSpeeds);
+        return new ClientOptions(urls, other, null, authority, patience, recorder, batching, retryBusy, followSpeeds, cancelStopped);
     }
 
     /** The token is that in the file, and follows it. A blank file holds none. */
@@ -91,31 +94,36 @@ public record ClientOptions(
                 recorder,
                 batching,
                 retryBusy,
-                followSpeeds);
+                followSpeeds, cancelStopped);
     }
 
     public ClientOptions withAuthority(@Nullable Path other) {
-        return new ClientOptions(urls, token, tokenFile, other, patience, recorder, batching, retryBusy, followSpeeds);
+        return new ClientOptions(urls, token, tokenFile, other, patience, recorder, batching, retryBusy, followSpeeds, cancelStopped);
     }
 
     public ClientOptions withPatience(Duration other) {
-        return new ClientOptions(urls, token, tokenFile, authority, other, recorder, batching, retryBusy, followSpeeds);
+        return new ClientOptions(urls, token, tokenFile, authority, other, recorder, batching, retryBusy, followSpeeds, cancelStopped);
     }
 
     public ClientOptions withRecorder(Consumer<Exchange> other) {
-        return new ClientOptions(urls, token, tokenFile, authority, patience, other, batching, retryBusy, followSpeeds);
+        return new ClientOptions(urls, token, tokenFile, authority, patience, other, batching, retryBusy, followSpeeds, cancelStopped);
     }
 
     public ClientOptions withBatching(Batching other) {
-        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, other, retryBusy, followSpeeds);
+        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, other, retryBusy, followSpeeds, cancelStopped);
     }
 
     public ClientOptions withRetryBusy(boolean other) {
-        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, batching, other, followSpeeds);
+        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, batching, other, followSpeeds, cancelStopped);
     }
 
     public ClientOptions withFollowSpeeds(boolean other) {
-        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, batching, retryBusy, other);
+        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, batching, retryBusy, other, cancelStopped);
+    }
+
+    public ClientOptions withCancelStopped(boolean other) {
+        return new ClientOptions(
+                urls, token, tokenFile, authority, patience, recorder, batching, retryBusy, followSpeeds, other);
     }
 
     /** Leaves the token out, so that it reaches no log. */

@@ -136,6 +136,11 @@ public final class Reservation implements AutoCloseable {
         return Duration.of(Math.max(0, leftUs), ChronoUnit.MICROS);
     }
 
+    /** How long the lease itself lasts if no further renewal succeeds. Its memory and GPUs are reserved for that long. */
+    public Duration leaseRemaining() {
+        return Duration.of(Math.max(0, promisedUntilUs - client.loop.micros()), ChronoUnit.MICROS);
+    }
+
     /** Completes, with the reason, if the lease ends other than by its holder's wish. The work must then stop. A loss that
      * only the answer to {@link #complete} or {@link #close} shows is told before either returns. */
     public CompletableFuture<String> lost() {
@@ -278,14 +283,19 @@ public final class Reservation implements AutoCloseable {
 
     void giveUpAsLate() {
         gaveUp = true;
-        var unused = giveUp(HOPELESS);
+        lose(HOPELESS);
+        if (client.cancelsStopped) {
+            var unused = end(Op.CANCEL, null);
+        }
     }
 
     void preempt(String why) {
         if (kept()) {
             preempted = true;
             lose(why);
-            cancelThroughOutages();
+            if (client.cancelsStopped) {
+                cancelThroughOutages();
+            }
         }
     }
 

@@ -42,6 +42,7 @@ public final class TollgateClient implements AutoCloseable {
 
     final Loop loop;
     final Holders holders;
+    final boolean cancelsStopped;
     private final Dispatcher dispatcher;
     private final Homes homes;
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -49,6 +50,7 @@ public final class TollgateClient implements AutoCloseable {
 
     TollgateClient(Loop loop, Transport transport, ClientOptions options) {
         this.loop = loop;
+        cancelsStopped = options.cancelStopped();
         dispatcher = new Dispatcher(loop, transport, options);
         holders = new Holders(this, dispatcher, options);
         homes = new Homes(loop::micros, path -> request("GET", path, null, Home.class));

@@ -53,6 +53,32 @@ class PreemptionTest extends ClientRig {
     }
 
     @Test
+    void workThatIsSlowToStopKeepsItsLeaseUntilItCancels() {
+        rigidClient();
+        Reservation reservation = client(
+                        options -> options.withUrls(List.of(first.url())).withCancelStopped(false))
+                .blocking()
+                .reserve(query("q"));
+        List<String> heard = new ArrayList<>();
+        var usual = first.script;
+        first.script = (op, id) -> {
+            heard.add(op);
+            return usual.apply(op, id);
+        };
+        speeds = id -> ok(new Speed(id, 0, 0, Map.of(), "a", 2, Speed.Stop.reclaimed("a")));
+        loop.pass(3000);
+
+        assertThat(reservation.preempted()).isTrue();
+        assertThat(reservation.remaining()).isZero();
+        assertThat(reservation.leaseRemaining()).isPositive();
+        assertThat(heard).doesNotContain("cancel");
+
+        reservation.close();
+        loop.pass(100);
+        assertThat(heard).contains("cancel");
+    }
+
+    @Test
     void theCancellationIsRepeatedPastTheClientsPatienceWhileTheLeaseLasts() {
         rigidClient();
         Reservation reservation = client(

@@ -43,6 +43,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             TokenCommand.class,
             ImportCommand.class,
+            KubernetesCommand.class,
             TrinoRouterCommand.class,
             TrinoRulesCommand.class,
             UsageCommand.class,

@@ -1,0 +1,113 @@
+package dev.tollgate.kubernetes;
+
+import dev.tollgate.client.Reservation;
+import dev.tollgate.client.TollgateClient;
+import dev.tollgate.client.TollgateException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One attempt's query at Tollgate, which the client waits for and renews. It is shared, not resumed, so a new leader has
+ * nothing to wait out, and two leaders do not take it from each other.
+ */
+final class Claim {
+    final int attempt;
+
+    /** Null if the Job was already admitted. */
+    final @Nullable JobQuery asked;
+
+    private final TollgateClient client;
+    private final Runnable onChange;
+    private @Nullable String id;
+    private @Nullable CompletableFuture<Reservation> answer;
+    private boolean ended;
+    private volatile @Nullable Reservation reservation;
+    private volatile @Nullable Throwable failure;
+
+    private Claim(TollgateClient client, int attempt, @Nullable JobQuery asked, Runnable onChange) {
+        this.client = client;
+        this.attempt = attempt;
+        this.asked = asked;
+        this.onChange = onChange;
+    }
+
+    static Claim ask(TollgateClient client, int attempt, JobQuery asked, Runnable onChange) {
+        Claim claim = new Claim(client, attempt, asked, onChange);
+        var unused = client.idSuffix(asked.homeSite())
+                .thenAccept(suffix -> claim.submit(asked, suffix))
+                .exceptionally(fault -> {
+                    claim.answered(null, fault);
+                    return null;
+                });
+        return claim;
+    }
+
+    static Claim takeOver(TollgateClient client, int attempt, String id, Runnable onChange) {
+        Claim claim = new Claim(client, attempt, null, onChange);
+        claim.await(id, client.resumeShared(id));
+        return claim;
+    }
+
+    /** Null until its home is known. */
+    synchronized @Nullable String id() {
+        return id;
+    }
+
+    /** Null until it is decided. */
+    @Nullable
+    Reservation reservation() {
+        return reservation;
+    }
+
+    @Nullable
+    Throwable failure() {
+        return failure;
+    }
+
+    /** Whether the cluster has said that it holds nothing under this ID, as after a fence or a restore. */
+    boolean isUnknown() {
+        return failure instanceof TollgateException refused && (refused.status() == 404 || refused.status() == 410);
+    }
+
+    /** Frees its room, or takes it out of the line. The future never fails: a lease that nobody could end expires. */
+    CompletableFuture<?> end(boolean completed) {
+        String asking;
+        CompletableFuture<Reservation> open;
+        synchronized (this) {
+            ended = true;
+            asking = id;
+            open = answer;
+        }
+        if (asking == null || open == null) {
+            return CompletableFuture.completedFuture(false);
+        }
+        if (!open.cancel(false)) {
+            var unused = open.thenAccept(Reservation::abandon);
+        }
+        return (completed ? client.completeAs(JobQuery.HOLDER, asking, null) : client.cancelAs(JobQuery.HOLDER, asking))
+                .handle((record, fault) -> fault == null);
+    }
+
+    private synchronized void submit(JobQuery query, String suffix) {
+        if (!ended) {
+            String whole = query.query().id() + suffix;
+            await(whole, client.reserveShared(query.query().withId(whole)));
+        }
+    }
+
+    private synchronized void await(String whole, CompletableFuture<Reservation> decided) {
+        id = whole;
+        answer = decided;
+        var unused = decided.whenComplete(this::answered);
+    }
+
+    private void answered(@Nullable Reservation decided, @Nullable Throwable fault) {
+        reservation = decided;
+        failure = fault instanceof CompletionException wrapped ? wrapped.getCause() : fault;
+        if (decided != null) {
+            var unused = decided.lost().thenRun(onChange);
+        }
+        onChange.run();
+    }
+}

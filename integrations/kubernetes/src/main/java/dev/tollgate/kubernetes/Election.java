@@ -1,0 +1,58 @@
+package dev.tollgate.kubernetes;
+
+import io.fabric8.kubernetes.client.KubernetesClient;
+import io.fabric8.kubernetes.client.extended.leaderelection.LeaderCallbacks;
+import io.fabric8.kubernetes.client.extended.leaderelection.LeaderElectionConfigBuilder;
+import io.fabric8.kubernetes.client.extended.leaderelection.resourcelock.LeaseLock;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Elects the copy that acts. Two leaders would only double the work, while none would let leases run out. So a leader that
+ * cannot reach the API server goes on renewing them, and gives way only once it sees another.
+ */
+final class Election {
+    private static final Duration TERM = Duration.ofSeconds(10);
+    private static final Duration RENEW_WITHIN = Duration.ofSeconds(7);
+    private static final Duration RETRY = Duration.ofSeconds(1);
+
+    final CompletableFuture<Boolean> won = new CompletableFuture<>();
+
+    /** Completes with the name of the copy that has taken this one's place. */
+    final CompletableFuture<String> replaced = new CompletableFuture<>();
+
+    private final KubernetesClient client;
+    private final String lease;
+    private final String identity = System.getenv().getOrDefault("HOSTNAME", "tollgate") + "_" + UUID.randomUUID();
+
+    Election(KubernetesClient client, String lease) {
+        this.client = client;
+        this.lease = lease;
+    }
+
+    void stand() {
+        int slash = lease.indexOf('/');
+        var unused = client.leaderElector()
+                .withConfig(new LeaderElectionConfigBuilder()
+                        .withName(lease)
+                        .withLock(new LeaseLock(lease.substring(0, slash), lease.substring(slash + 1), identity))
+                        .withLeaseDuration(TERM)
+                        .withRenewDeadline(RENEW_WITHIN)
+                        .withRetryPeriod(RETRY)
+                        .withLeaderCallbacks(new LeaderCallbacks(() -> won.complete(true), () -> {}, this::saw))
+                        .build())
+                .build()
+                .start()
+                .whenCompleteAsync(
+                        (ended, fault) -> stand(),
+                        CompletableFuture.delayedExecutor(RETRY.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    private void saw(String leader) {
+        if (won.isDone() && leader != null && !leader.isEmpty() && !leader.equals(identity)) {
+            replaced.complete(leader);
+        }
+    }
+}

@@ -1,0 +1,448 @@
+package dev.tollgate.kubernetes;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.client.Reservation;
+import dev.tollgate.client.TollgateException;
+import dev.tollgate.kubernetes.Events.Reason;
+import dev.tollgate.kubernetes.JobState.Admission;
+import dev.tollgate.model.Decision;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Reasons;
+import io.fabric8.kubernetes.api.model.Pod;
+import io.fabric8.kubernetes.api.model.batch.v1.Job;
+import io.fabric8.kubernetes.client.KubernetesClientException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one Job through its attempts. Each arrow is one write to the Job, which fails unless it builds on the latest version.
+ *
+ * <pre>
+ *                  admitted: resume                  lease lost or running out: suspend
+ *     WAITING ---------------------------> RUNNING ------------------------------------> STOPPING
+ *      ^ | ^                                  | finished or deleted                         |
+ *      | | +----------------------------------+---------------------------------------------+
+ *      +-+ rejected or edited                        no pod is left, and the query is released: next attempt
+ * </pre>
+ *
+ * Three rules keep it right if a copy is killed between any two steps, or two lead at once. testing/spin/jobs checks them.
+ *
+ * <ol>
+ *   <li>A query is ended only once the Job shows that no further pod can start under it, and a read after that finds none.
+ *   <li>A pod starts only if the Job was still RUNNING when read after that pod was seen. So the read of rule 1 finds it.
+ *   <li>A pod starts only once the Job has a deadline, by which Kubernetes stops it within the lease with no help.
+ * </ol>
+ */
+final class JobKeeper {
+    private static final Duration SOON = Duration.ofSeconds(1);
+    private static final Duration AFTER_REJECTION = Duration.ofSeconds(5);
+    private static final Duration AFTER_FAULT = Duration.ofSeconds(60);
+    private static final Duration AFTER_REFUSAL = Duration.ofMinutes(10);
+    private static final Duration RENEW_BY_HAND = Duration.ofSeconds(5);
+
+    /** A renewal gains far more. Less is rounding, or another leader's renewal. */
+    private static final int LEAST_GAIN_S = 3;
+
+    /** For metrics, and for how often a Job is looked at. */
+    enum Phase {
+        WAITING,
+        REFUSED,
+        INVALID,
+        RUNNING,
+        STOPPING,
+        DONE
+    }
+
+    /** The time between an attempt that has failed and the next. It ends early if what that depended on changes. */
+    private record Pause(Phase phase, Instant until, List<Object> premises) {}
+
+    private final Surroundings around;
+    private final Runnable wake;
+    private final AtomicReference<Job> newest;
+    private final Events.Teller teller;
+    private volatile boolean unwatched;
+    private volatile Phase phase = Phase.WAITING;
+    private volatile Instant due = Instant.MIN;
+    private volatile @Nullable Claim claim;
+
+    private boolean stale;
+    private volatile boolean gone;
+    private JobState state;
+    private @Nullable Pause pause;
+    private @Nullable CompletableFuture<?> release;
+    private Instant nextTry = Instant.MIN;
+
+    JobKeeper(Surroundings around, Job job, Runnable wake) {
+        this.around = around;
+        this.wake = wake;
+        newest = new AtomicReference<>(job);
+        state = JobState.of(job);
+        teller = around.events().teller(newest::get);
+    }
+
+    void saw(Job job) {
+        newest.accumulateAndGet(job, (kept, seen) -> Jobs.version(seen) > Jobs.version(kept) ? seen : kept);
+    }
+
+    /** A Job leaves the watch when it is deleted, and also when it loses its label. */
+    void setWatched(boolean watched) {
+        unwatched = !watched;
+    }
+
+    Phase phase() {
+        return phase;
+    }
+
+    /** Whether it is to be stepped though nothing has happened. */
+    boolean isDue(Instant now) {
+        return !due.isAfter(now);
+    }
+
+    /** Whether room is held for it, so that a delay wastes that or outlasts its lease. */
+    boolean isUrgent() {
+        Claim held = claim;
+        Reservation decided = held == null ? null : held.reservation();
+        return newest.get().hasFinalizer(Names.FINALIZER) || (decided != null && decided.mayRun());
+    }
+
+    boolean canBeForgotten() {
+        return phase == Phase.DONE && unwatched;
+    }
+
+    /** Its query's ID, while that has no decision. */
+    @Nullable
+    String waitingId() {
+        Claim asked = claim;
+        return phase == Phase.WAITING && asked != null && asked.reservation() == null && asked.failure() == null
+                ? asked.id()
+                : null;
+    }
+
+    Events.Teller teller() {
+        return teller;
+    }
+
+    /** Does what the Job needs now. It may be called at any time, and again after a failure. */
+    synchronized void step() {
+        try {
+            if ((stale || unwatched) && !gone) {
+                reread();
+            }
+            stale = false;
+            due = now().plus(SOON);
+            advance(newest.get());
+        } catch (RuntimeException fault) {
+            stale = true;
+            due = now().plus(SOON);
+            if (!ApiServer.isOutdated(fault)) {
+                throw fault;
+            }
+            wake.run();
+        }
+    }
+
+    private void advance(Job job) {
+        JobState written = JobState.of(job);
+        if (written.isBehind(state) && !gone) {
+            // Versions only grow, so somebody has edited the annotation.
+            Admission held = state.admission();
+            save(job, held == null ? state : state.with(held.stoppedFor("Its " + Names.STATE + " was edited.")));
+            return;
+        }
+        state = written.isBehind(state) ? state : written;
+        Admission admission = state.admission();
+        dropClaimIfPassed(admission);
+        if (admission == null) {
+            queue(job);
+        } else if (admission.stopping() != null || gone || Jobs.isOver(job)) {
+            phase = Phase.STOPPING;
+            drain(job, admission);
+        } else {
+            phase = Phase.RUNNING;
+            run(job, admission);
+        }
+    }
+
+    private void dropClaimIfPassed(@Nullable Admission admission) {
+        Claim held = claim;
+        if (held != null
+                && (held.attempt < state.attempt()
+                        || (admission != null && !admission.id().equals(held.id())))) {
+            dropClaim(held);
+        }
+    }
+
+    private void dropClaim(Claim held) {
+        if (release == null) {
+            var unused = held.end(false);
+        }
+        claim = null;
+        release = null;
+    }
+
+    private void queue(Job job) {
+        Claim held = claim;
+        due = now().plus(AFTER_REFUSAL);
+        if (gone || Jobs.isOver(job)) {
+            leave(job, held);
+        } else if (!Jobs.isManaged(job)) {
+            // With its label back, it could be admitted under the same ID.
+            if (held != null) {
+                nextAttempt(job);
+            } else {
+                phase = Phase.DONE;
+            }
+        } else if (around.topology().isKnown()) {
+            ask(job, held);
+        } else {
+            teller.tell(Reason.WAITING, around.topology().whyUnknown());
+            due = now().plus(AFTER_REJECTION);
+        }
+    }
+
+    private void leave(Job job, @Nullable Claim held) {
+        if (held != null) {
+            dropClaim(held);
+        }
+        if (!gone && job.hasFinalizer(Names.FINALIZER)) {
+            save(job, state);
+        }
+        phase = Phase.DONE;
+        due = Instant.MAX;
+    }
+
+    private void ask(Job job, @Nullable Claim held) {
+        JobQuery wanted = null;
+        try {
+            wanted = JobQuery.of(job, state, around.settings(), around.topology().countsMemory());
+        } catch (InvalidInputException fault) {
+            phase = Phase.INVALID;
+            teller.tell(Reason.INVALID, String.valueOf(fault.getMessage()));
+        }
+        if (held != null && (wanted == null || !wanted.equals(held.asked))) {
+            nextAttempt(job);
+        } else if (held != null && wanted != null) {
+            hear(job, held, wanted);
+        } else if (pause != null && now().isBefore(pause.until()) && pause.premises().equals(premises(job))) {
+            phase = pause.phase();
+            due = pause.until();
+        } else if (wanted != null) {
+            phase = Phase.WAITING;
+            claim = Claim.ask(around.tollgate(), state.attempt(), wanted, wake);
+        }
+    }
+
+    private void hear(Job job, Claim held, JobQuery asked) {
+        Reservation decided = held.reservation();
+        Throwable failure = held.failure();
+        if (failure instanceof TollgateException refused && refused.status() == 400) {
+            fail(job, Reason.INVALID, "Tollgate refused its query. " + refused.getMessage(), AFTER_REFUSAL);
+        } else if (failure != null) {
+            fail(job, Reason.WAITING, "Its query failed. " + failure.getMessage(), AFTER_FAULT);
+        } else if (decided == null) {
+            phase = Phase.WAITING;
+        } else if (decided.record().decision() instanceof Decision.Rejection no) {
+            boolean passes = no.retryable() || no.reason().equals(Reasons.CANCELLED);
+            String why = no.reason() + ": " + no.message();
+            fail(job, passes ? Reason.WAITING : Reason.REFUSED, why, passes ? AFTER_REJECTION : AFTER_REFUSAL);
+        } else if (!decided.mayRun() || asked.isOverdue(state, Jobs.ageS(job, now()))) {
+            nextAttempt(job);
+        } else if (timing(job).isRunningOut(remainingS(decided))) {
+            fail(job, Reason.REFUSED, "Its lease is too short for its pods to stop in. See max_run_s.", AFTER_FAULT);
+        } else {
+            resume(job, decided, asked);
+        }
+    }
+
+    private void fail(Job job, Reason reason, String why, Duration time) {
+        teller.tell(reason, why);
+        phase = reason == Reason.WAITING ? Phase.WAITING : reason == Reason.REFUSED ? Phase.REFUSED : Phase.INVALID;
+        pause = new Pause(phase, now().plus(time), premises(job));
+        nextAttempt(job);
+    }
+
+    private List<Object> premises(Job job) {
+        Map<String, String> annotations = new HashMap<>(job.getMetadata().getAnnotations());
+        annotations.remove(Names.STATE);
+        return List.of(annotations, job.getMetadata().getGeneration(), around.topology().version());
+    }
+
+    private void resume(Job job, Reservation admitted, JobQuery asked) {
+        String site = admitted.placement().parts().get(0).site();
+        Admission admission = new Admission(
+                admitted.id(),
+                site,
+                asked.pods(),
+                asked.pod(),
+                admitted.placement().rigid(),
+                job.getSpec().getActiveDeadlineSeconds(),
+                null,
+                null);
+        try {
+            save(job, state.with(admission));
+        } catch (KubernetesClientException fault) {
+            if (!ApiServer.isRefusal(fault)) {
+                throw fault;
+            }
+            // The next write may be refused too, and the lease must then be left to expire.
+            admitted.abandon();
+            fail(job, Reason.REFUSED, "Kubernetes refused to resume it. " + fault.getMessage(), AFTER_FAULT);
+            return;
+        }
+        teller.tell(Reason.ADMITTED, "It runs at " + site + ", as the query " + admitted.id() + ".");
+    }
+
+    private void run(Job job, Admission admission) {
+        List<Pod> pods = around.watchedPods().apply(job);
+        Claim held = keep(admission);
+        Reservation lease = held.reservation();
+        String why = whyToStop(job, held);
+        Instant since = Jobs.runningSince(job);
+        if (why != null) {
+            stop(job, state, admission, why);
+        } else if (since != null) {
+            double ranS = Duration.between(since, now()).toMillis() / 1e3;
+            Long deadlineS = admission.deadlineS();
+            if (deadlineS != null && !deadlineS.equals(job.getSpec().getActiveDeadlineSeconds())) {
+                deadlineS = null;
+            }
+            long ownS = requireNonNullElse(admission.ownDeadlineS(), Long.MAX_VALUE);
+            long safeS = lease == null ? 0 : Math.min(ownS, timing(job).deadlineS(ranS, remainingS(lease)));
+            if (lease != null && (deadlineS == null || safeS - deadlineS >= (safeS == ownS ? 1 : LEAST_GAIN_S))) {
+                save(job, state.with(admission.withDeadlineS(safeS)));
+            } else if (deadlineS != null
+                    && deadlineS != ownS
+                    && deadlineS - ranS <= timing(job).noticeS()) {
+                stop(job, state, admission, "Its lease could not be renewed in time.");
+            } else if (lease != null) {
+                startPods(job, admission, lease, pods);
+            }
+        }
+    }
+
+    private @Nullable String whyToStop(Job job, Claim held) {
+        Reservation lease = held.reservation();
+        if (!Jobs.isManaged(job) || Jobs.isSuspended(job)) {
+            return "It was suspended by hand, or lost its label.";
+        } else if (held.isUnknown()) {
+            return "Tollgate no longer has its query.";
+        } else if (lease == null) {
+            return null;
+        } else if (!lease.mayRun()) {
+            Lease last = lease.record().lease();
+            return lease.lost()
+                    .getNow(
+                            last == null || last.state() == Lease.State.HELD
+                                    ? "Its lease or its spare capacity could not be confirmed in time."
+                                    : "The lease has ended: "
+                                            + last.state().name().toLowerCase(Locale.ROOT) + ".");
+        }
+        return timing(job).isRunningOut(remainingS(lease)) ? "Its lease could not be renewed in time." : null;
+    }
+
+    private void startPods(Job job, Admission admission, Reservation lease, List<Pod> watched) {
+        JobPods pods = new JobPods(around, job, admission);
+        List<Pod> ready = pods.readyToStart(watched);
+        PodSize largest = JobPods.largest(ready);
+        if (!admission.pod().covers(largest)) {
+            stop(job, state.withLeastPod(largest), admission, "Its pods are larger than its template.");
+        } else if (!ready.isEmpty()) {
+            reread();
+            Job latest = newest.get();
+            if (!gone && !Jobs.isOver(latest) && JobState.of(latest).equals(state)) {
+                pods.start(ready, lease, wake);
+            } else {
+                wake.run();
+            }
+        }
+    }
+
+    private void stop(Job job, JobState from, Admission admission, String why) {
+        save(job, from.with(admission.stoppedFor(why)));
+        teller.tell(Reason.STOPPED, why + " It is queued again once its pods have gone.");
+    }
+
+    private void drain(Job job, Admission admission) {
+        if (release == null) {
+            Claim held = keep(admission);
+            if (!gone && !Jobs.isOver(job) && !Jobs.isSuspended(job)) {
+                save(job, state);
+            } else if (new JobPods(around, job, admission).haveGone(gone || job.isMarkedForDeletion())) {
+                release = held.end(Jobs.hasFinished(job));
+                var unused = release.thenRun(wake);
+            } else {
+                renewIfLost(held, admission);
+            }
+        } else if (release.isDone() && gone) {
+            state = state.next(job, now());
+            wake.run();
+        } else if (release.isDone()) {
+            nextAttempt(job);
+        }
+    }
+
+    /** The client stops renewing a preempted query, whose memory and GPUs are in use until its pods have gone. */
+    private void renewIfLost(Claim held, Admission admission) {
+        Reservation lease = held.reservation();
+        if (lease != null && !lease.mayRun() && lease.record().held() && mayTryAgain(RENEW_BY_HAND)) {
+            var unused = around.tollgate().renew(admission.id());
+        }
+    }
+
+    private Claim keep(Admission admission) {
+        Claim held = claim;
+        if (held == null || (held.failure() != null && !held.isUnknown() && mayTryAgain(SOON))) {
+            held = Claim.takeOver(around.tollgate(), state.attempt(), admission.id(), wake);
+            claim = held;
+        }
+        return held;
+    }
+
+    private boolean mayTryAgain(Duration gap) {
+        if (now().isBefore(nextTry)) {
+            return false;
+        }
+        nextTry = now().plus(gap);
+        return true;
+    }
+
+    private void nextAttempt(Job job) {
+        save(job, state.next(job, now()));
+    }
+
+    private void save(Job job, JobState next) {
+        Job saved = around.api().save(job, next);
+        state = next;
+        saw(saved);
+        wake.run();
+    }
+
+    private void reread() {
+        Job latest = around.api().latest(newest.get());
+        gone = latest == null;
+        if (latest != null) {
+            saw(latest);
+        }
+    }
+
+    private Timing timing(Job job) {
+        return new Timing(around.settings().outageS(), Jobs.graceS(job));
+    }
+
+    private static double remainingS(Reservation lease) {
+        return lease.leaseRemaining().toMillis() / 1e3;
+    }
+
+    private Instant now() {
+        return around.date().instant();
+    }
+}

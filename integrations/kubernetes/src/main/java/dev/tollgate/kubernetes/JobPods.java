@@ -1,0 +1,94 @@
+package dev.tollgate.kubernetes;
+
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.client.Reservation;
+import dev.tollgate.formats.Json;
+import dev.tollgate.kubernetes.JobState.Admission;
+import io.fabric8.kubernetes.api.model.Pod;
+import io.fabric8.kubernetes.api.model.batch.v1.Job;
+import io.fabric8.kubernetes.client.KubernetesClientException;
+import java.net.URI;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Starts and ends the pods of an admitted Job. Each is born with a scheduling gate, which only the controller takes off. */
+record JobPods(Surroundings around, Job job, Admission admission) {
+    /** So that a wide Job's step ends soon, and the next looks at its lease. */
+    private static final int MOST_IN_A_STEP = 64;
+
+    /** Their cores are already another's. A grace of 0 would remove a pod before its kubelet had stopped it. */
+    private static final long PREEMPTED_GRACE_S = 2;
+
+    static PodSize largest(List<Pod> pods) {
+        return pods.stream().map(pod -> PodSize.of(pod.getSpec())).reduce(PodSize.NONE, PodSize::max);
+    }
+
+    /** The gated pods for which the admission has room. */
+    List<Pod> readyToStart(List<Pod> watched) {
+        List<Pod> ready = fitting(watched);
+        // Only an edit gives a Job more pods than were admitted. The watch may not show yet which of them have started.
+        return ready.isEmpty() || watched.size() <= admission.pods()
+                ? ready
+                : fitting(around.api().livePods(job));
+    }
+
+    void start(List<Pod> ready, Reservation lease, Runnable ifMoreAreLeft) {
+        String site = lease.placement().parts().get(0).site();
+        Map<String, String> annotations = new HashMap<>();
+        annotations.put(Names.QUERY_ID, lease.id());
+        annotations.put(Names.SITE, site);
+        annotations.put(Names.PLACEMENT, Json.text(lease.placement()));
+        URI relay = around.settings().relays().get(site);
+        if (relay != null) {
+            annotations.put(Names.RELAY, relay.toString());
+        }
+        for (Pod pod : ready) {
+            if (lease.mayRun()) {
+                unlessChanged(() -> around.api().start(pod, site, annotations));
+            }
+        }
+        if (ready.size() == MOST_IN_A_STEP) {
+            ifMoreAreLeft.run();
+        }
+    }
+
+    /** Kubernetes deletes the pods of a Job that is suspended or has failed, but no orphans, nor those of a deleted Job that a finalizer keeps. */
+    boolean haveGone(boolean jobIsDeleted) {
+        List<Pod> live = around.watchedPods().apply(job);
+        for (Pod pod : live) {
+            if (!pod.isMarkedForDeletion()) {
+                if (jobIsDeleted || !pod.hasOwnerReferenceFor(job)) {
+                    unlessChanged(() -> around.api().delete(pod));
+                }
+            } else if (admission.preemptible()
+                    && requireNonNullElse(pod.getMetadata().getDeletionGracePeriodSeconds(), 0L) > PREEMPTED_GRACE_S) {
+                unlessChanged(() -> around.api().hurry(pod, PREEMPTED_GRACE_S));
+            }
+        }
+        return live.isEmpty() && around.api().livePods(job).isEmpty();
+    }
+
+    private List<Pod> fitting(List<Pod> live) {
+        long started = live.stream().filter(pod -> !Jobs.isGated(pod.getSpec())).count();
+        return live.stream()
+                .filter(pod -> Jobs.isGated(pod.getSpec()) && !pod.isMarkedForDeletion())
+                .filter(pod -> pod.hasOwnerReferenceFor(job))
+                .sorted(Comparator.comparing(pod -> pod.getMetadata().getName()))
+                .limit(Math.min(MOST_IN_A_STEP, Math.max(0, admission.pods() - started)))
+                .toList();
+    }
+
+    /** The watch brings the pod's change, and with it another step. */
+    private static void unlessChanged(Runnable write) {
+        try {
+            write.run();
+        } catch (KubernetesClientException fault) {
+            if (!ApiServer.isOutdated(fault)) {
+                throw fault;
+            }
+        }
+    }
+}
