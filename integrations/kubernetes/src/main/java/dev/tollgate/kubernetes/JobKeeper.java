@@ -18,6 +18,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -379,6 +380,9 @@ final class JobKeeper {
             } else if (new JobPods(around, job, admission).haveGone(gone || job.isMarkedForDeletion())) {
                 release = held.end(Jobs.hasFinished(job));
                 var unused = release.thenRun(wake);
+                if (Jobs.hasMissedDeadline(job) && !Objects.equals(admission.deadlineS(), admission.ownDeadlineS())) {
+                    teller.tell(Reason.STOPPED, "Kubernetes stopped it, since its lease was not extended in time.");
+                }
             } else {
                 renewIfLost(held, admission);
             }

@@ -35,6 +35,11 @@ final class Jobs {
         return has(job, ENDINGS);
     }
 
+    static boolean hasMissedDeadline(Job job) {
+        return job.getStatus() != null
+                && job.getStatus().getConditions().stream().anyMatch(one -> "DeadlineExceeded".equals(one.getReason()));
+    }
+
     static boolean hasEverStarted(Job job) {
         return job.getStatus() != null && job.getStatus().getStartTime() != null;
     }

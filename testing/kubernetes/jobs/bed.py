@@ -1,0 +1,207 @@
+"""Three cells, a control plane with nodes far larger than their sites, and copies of the controller with their real rights."""
+
+import itertools
+import re
+import subprocess
+import threading
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import Any, TypeVar
+
+from checker import Expected, Lease, Record, Run, leases_of
+from control_plane import ControlPlane
+from kubelets import Kubelets
+from rig.api import Json, http, mesh
+from rig.cluster import NO_WAN, Local
+from rig.verdict import ROOT, need, until
+from rig.workspace import TOLLGATE
+
+T = TypeVar("T")
+CELLS = {"fra": "eu", "iad": "us", "sin": "ap"}
+CAPACITY = {"cores": 64, "memory_gb": 256, "gpus": 4}
+TENANTS = ("etl", "ml")
+FOREVER = 1e6
+OUTAGE_S = 30
+"""With a grace of 2 s it makes leases of 60 s, the longest that are renewed in groups."""
+
+PATIENCE_S = 120
+
+
+def expect(check: Callable[[], T], what: str, seconds: float = PATIENCE_S) -> T:
+    found = until(check, seconds, 0.1)
+    assert found, f"in {seconds} s, no {what}"
+    return found
+
+
+def path_of(job: Json) -> str:
+    return f"/apis/batch/v1/namespaces/{job['metadata']['namespace']}/jobs/{job['metadata']['name']}"
+
+
+def manifest(name: str, cores: float = 1, run_s: float = 0.2, at: str = "", tenant: str = "etl", **notes: Any) -> Json:
+    """Further arguments become its annotations. By default no price refuses it."""
+    annotations = {"duration_s": 10, "value": 1e9, **notes}
+    container = {"name": "work", "image": "none", "resources": {"requests": {"cpu": str(cores), "memory": "1G"}}}
+    pod = {"restartPolicy": "Never", "terminationGracePeriodSeconds": 2, "containers": [container]}
+    return {
+        "apiVersion": "batch/v1",
+        "kind": "Job",
+        "metadata": {
+            "name": name,
+            "namespace": tenant,
+            "labels": {"tollgate.dev/managed": "true"},
+            "annotations": {f"tollgate.dev/{k.replace('_', '-')}": str(v) for k, v in annotations.items()},
+        },
+        "spec": {
+            "suspend": True,
+            "template": {
+                "metadata": {"annotations": {"trial/run-s": str(run_s)}},
+                "spec": pod | ({"nodeSelector": {"tollgate.dev/site": at}} if at else {}),
+            },
+        },
+    }
+
+
+class Copy:
+    """One copy of the controller, which is started again when it ends, as a Deployment's is."""
+
+    def __init__(self, bed: "Bed", name: str, port: int, *options: str) -> None:
+        self.bed, self.name, self.port, self.options = bed, name, port, options
+        self.wanted = True
+        self.lock = threading.Lock()
+        self.process = self.spawn()
+        bed.callback(self.stop)
+        threading.Thread(target=self.supervise, daemon=True).start()
+
+    def spawn(self) -> subprocess.Popen[str]:
+        bed = self.bed
+        return bed.spawn(
+            self.name,
+            TOLLGATE,
+            "kubernetes",
+            f"--kubeconfig={bed.controllers_kubeconfig}",
+            f"--url={','.join(bed.url(agent) for agent in bed.named(role='agent'))}",
+            f"--sites={','.join(CELLS)}",
+            "--relay=fra=https://fra-relay.example:7400",
+            f"--outage={OUTAGE_S}",
+            f"--metrics=127.0.0.1:{self.port}",
+            *self.options,
+        )
+
+    def supervise(self) -> None:
+        while True:
+            time.sleep(0.2)
+            with self.lock:
+                if self.wanted and self.process.poll() is not None:
+                    self.process = self.spawn()
+
+    def stop(self) -> None:
+        with self.lock:
+            self.wanted = False
+            self.process.kill()
+            self.process.wait()
+
+    def metric(self, name: str) -> float:
+        text = str(http("GET", f"http://127.0.0.1:{self.port}/metrics", timeout_s=5)[1])
+        found = re.search(rf"^tollgate_kubernetes_{re.escape(name)} (\S+)", text, re.M)
+        return float(found[1]) if found else 0
+
+
+class Bed(Local):
+    def __init__(self, programs: Path) -> None:
+        super().__init__()
+        self.plane = ControlPlane(self, programs)
+        self.expected: dict[str, Expected] = {}
+        self.cancelled_by_hand: set[str] = set()
+        self.metrics_ports = itertools.count(self.ports(8))
+
+    def open(self) -> None:
+        topology = mesh(CELLS, CAPACITY["cores"], whole_resources=["gpus"])
+        for site in topology["sites"]:
+            site["resources"] = {name: CAPACITY[name] for name in ("memory_gb", "gpus")}
+        with ThreadPoolExecutor() as threads:
+            cells = threads.submit(self.up, topology, "--cells", 3, "--replicas", 3, *NO_WAN)
+            self.plane.start()
+            self.install()
+            cells.result()
+        self.kubelets = Kubelets(self.plane)
+        self.copies = [self.new_copy(f"controller-{n}") for n in (1, 2)]
+        self.leading_copy()
+
+    def install(self) -> None:
+        plane = self.plane
+        restricted = {"pod-security.kubernetes.io/warn": "restricted"}
+        plane.sure("POST", "/api/v1/namespaces", {"metadata": {"name": "tollgate", "labels": restricted}})
+        for tenant in TENANTS:
+            self.add_namespace(tenant)
+        files = [f"--filename={ROOT}/deploy/kubernetes/{name}.yaml" for name in ("controller", "policy")]
+        applied = plane.kubectl("apply", "--warnings-as-errors", *files)
+        need(applied.returncode == 0, f"the manifests to be applied: {applied.stderr}")
+        account = "/api/v1/namespaces/tollgate/serviceaccounts/tollgate-controller/token"
+        self.controllers_token = plane.sure("POST", account, {"spec": {"expirationSeconds": 86400}})["status"]["token"]
+        token_file = str(self.save("controller.token", self.controllers_token))
+        self.controllers_kubeconfig = plane.save_kubeconfig("controller", {"tokenFile": token_file})
+        room = {"cpu": "1000", "memory": "10000G", "nvidia.com/gpu": "100", "pods": "1000"}
+        for site, number in itertools.product(CELLS, (1, 2)):
+            metadata = {"name": f"{site}-{number}", "labels": {"tollgate.dev/site": site}}
+            plane.sure("POST", "/api/v1/nodes", {"metadata": metadata, "status": {"capacity": room}})
+
+    def add_namespace(self, name: str, enforced: bool = True) -> None:
+        labels = {"tollgate.dev/enforce": "true"} if enforced else {}
+        self.plane.sure("POST", "/api/v1/namespaces", {"metadata": {"name": name, "labels": labels}})
+        account = f"/api/v1/namespaces/{name}/serviceaccounts/default"
+        expect(lambda: self.plane.call("GET", account)[0] == 200, f"account in {name}")
+
+    def new_copy(self, name: str, *options: str) -> Copy:
+        return Copy(self, name, next(self.metrics_ports), *options)
+
+    def leading_copy(self, but: Copy | None = None) -> Copy:
+        return expect(lambda: [copy for copy in self.copies if copy != but and copy.metric("leader")], "leader")[0]
+
+    def create(self, job: Json, successes: int = 1, starts: float | None = None) -> Json:
+        made = self.plane.sure("POST", path_of(job).rpartition("/")[0], job)
+        self.expected[made["metadata"]["uid"]] = Expected(successes, successes if starts is None else starts)
+        return made
+
+    def delete(self, job: Json, propagation: str = "Background") -> None:
+        self.plane.sure("DELETE", path_of(job), {"propagationPolicy": propagation})
+
+    def gone(self, job: Json) -> None:
+        expect(lambda: self.plane.call("GET", path_of(job))[0] == 404, f"end of {path_of(job)}")
+
+    def conditions(self, job: Json) -> dict[str, str]:
+        conditions = self.plane.sure("GET", path_of(job))["status"].get("conditions", [])
+        return {one["type"]: one.get("reason", "") for one in conditions if one["status"] == "True"}
+
+    def completes(self, job: Json) -> list[Run]:
+        expect(lambda: "Complete" in self.conditions(job), f"completion of {path_of(job)}")
+        return self.kubelets.of(job)
+
+    def started(self, job: Json, number: int = 1) -> Run:
+        return expect(lambda: self.kubelets.of(job)[number - 1 :], f"pod {number} of {path_of(job)}")[0]
+
+    def told(self, job: Json, reason: str, words: str = "") -> None:
+        meta = job["metadata"]
+        path = f"/api/v1/namespaces/{meta['namespace']}/events?fieldSelector=involvedObject.uid={meta['uid']}"
+
+        def events() -> list[str]:
+            return [f"{one['reason']}: {one['message']}" for one in self.plane.sure("GET", path)["items"]]
+
+        found = until(lambda: any(one.startswith(reason) and words in one for one in events()), PATIENCE_S)
+        assert found, f"{meta['name']} was not told '{reason}: {words}', but {events()}"
+
+    def leases(self) -> dict[str, Lease]:
+        events: list[Json] = []
+        for cell in CELLS.values():
+            after = 0
+            while page := self.get(f"/v1/events?cell={cell}&after={after}&limit=5000")["events"]:
+                events += page
+                after = page[-1]["seq"]
+        return leases_of(events)
+
+    def record(self) -> Record:
+        """Waits for every lease to end. One that a killed copy never heard of has to expire."""
+        until(lambda: all(lease.ends for lease in self.leases().values()), PATIENCE_S, 1)
+        runs = list(self.kubelets.runs.values())
+        return Record(dict(CAPACITY), self.expected, runs, self.leases(), self.cancelled_by_hand)

@@ -1,0 +1,309 @@
+"""Single Jobs in awkward situations. Each case leaves the sites empty, and the checker then judges all that they ran."""
+
+import json
+import math
+import re
+import signal
+import time
+
+from bed import FOREVER, OUTAGE_S, Bed, expect, manifest, path_of
+from kubelets import path_of as path_of_pod
+from rig.api import Json
+from rig.verdict import ROOT, until
+
+WHOLE_SITE = 64
+
+
+def behaving(job: Json, **notes: object) -> Json:
+    annotations = job["spec"]["template"]["metadata"]["annotations"]
+    annotations |= {f"trial/{name.replace('_', '-')}": str(value) for name, value in notes.items()}
+    return job
+
+
+def annotate(bed: Bed, job: Json, name: str, value: str | None) -> None:
+    bed.plane.sure("PATCH", path_of(job), {"metadata": {"annotations": {f"tollgate.dev/{name}": value}}})
+
+
+def the_manuals_job_runs(bed: Bed) -> None:
+    example = re.findall(r"```yaml\n(.*?)```", (ROOT / "docs/kubernetes.md").read_text(), re.S)[0]
+    applied = bed.plane.kubectl("create", "--dry-run=client", "--output=json", "-f", bed.save("job.yaml", example))
+    job = json.loads(applied.stdout)
+    job["spec"]["template"]["metadata"] = {"annotations": {"trial/run-s": "0.2"}}
+    job = bed.create(job, job["spec"]["completions"])
+    pod = bed.kubelets.pods[bed.completes(job)[0].pod]
+    notes = pod["metadata"]["annotations"]
+    assert pod["spec"]["nodeSelector"] == {"tollgate.dev/site": "fra"}, pod
+    assert notes["tollgate.dev/relay"] == "https://fra-relay.example:7400", notes
+    assert json.loads(notes["tollgate.dev/placement"])["parts"][0]["site"] == "fra", notes
+    bed.told(job, "Admitted", notes["tollgate.dev/query-id"])
+
+
+def bad_jobs_are_told_why_and_stop_no_other(bed: Bed) -> None:
+    bad = {
+        "tollgate.dev/value: is not a number": {"value": "high"},
+        "tollgate.dev/inputs": {"inputs": "[{sites: [fra], gb: "},
+        "tollgate.dev/inputs[0].gb": {"inputs": "[{sites: [fra], gb: -1}]"},
+        "atlantis": {"inputs": "[{sites: [atlantis], gb: 1}]"},
+        "tenant is its namespace": {"tenant_": "ml"},
+        "tollgate.dev/finish-within-s": {"finish_within_s": 1},
+    }
+    jobs = {}
+    for number, (words, notes) in enumerate(bad.items()):
+        job = manifest(f"bad-{number}")
+        job["metadata"]["annotations"] |= {
+            f"tollgate.dev/{name.strip('_').replace('_', '-')}": str(value) for name, value in notes.items()
+        }
+        jobs[words] = bed.create(job, successes=int(number == 0))
+    huge = bed.create(manifest("huge", cores=WHOLE_SITE + 1), 0)
+    bed.completes(bed.create(manifest("sound")))
+    for words, job in jobs.items():
+        bed.told(job, "Invalid", words)
+    bed.told(huge, "Refused", "never_fits")
+    leader = bed.leading_copy()
+    expect(lambda: leader.metric('jobs{phase="invalid"}') == len(bad), "count of the invalid Jobs")
+    mended, *others = jobs.values()
+    annotate(bed, mended, "value", "1000")
+    bed.completes(mended)
+    for job in (huge, *others):
+        bed.delete(job)
+
+
+def the_policy_and_the_rights_hold(bed: Bed) -> None:
+    def refused(method: str, path: str, body: Json | None, words: str, token: str | None = None) -> None:
+        status, answer = bed.plane.call(method, path, body, token)
+        assert status in (403, 422), f"{method} {path} {body}: {status} {answer}"
+        assert words in answer["message"], answer
+
+    jobs = "/apis/batch/v1/namespaces/etl/jobs"
+    eager, unlabelled = manifest("eager"), manifest("unlabelled")
+    eager["spec"]["suspend"] = False
+    del unlabelled["metadata"]["labels"]
+    refused("POST", jobs, eager, "needs spec.suspend")
+    refused("POST", jobs, unlabelled, "needs spec.suspend")
+
+    waiting = bed.create(manifest("too-large", cores=WHOLE_SITE + 1), 0)
+    refused("PATCH", path_of(waiting), {"spec": {"suspend": False}}, "Only Tollgate resumes")
+    refused("PATCH", path_of(waiting), {"metadata": {"annotations": {"tollgate.dev/state": "{}"}}}, "belongs to")
+    running = bed.create(manifest("guarded", run_s=FOREVER))
+    pod = bed.kubelets.pods[bed.started(running).pod]
+    for spec in ({"parallelism": 2}, {"activeDeadlineSeconds": None}, {"suspend": True}):
+        refused("PATCH", path_of(running), {"spec": spec}, "An admitted Job cannot")
+    for metadata in ({"finalizers": []}, {"labels": {"tollgate.dev/managed": None}}):
+        refused("PATCH", path_of(running), {"metadata": metadata}, "An admitted Job cannot")
+    refused("PATCH", path_of_pod(pod), {"metadata": {"labels": {"tollgate.dev/job-uid": None}}}, "keep their labels")
+    containers = pod["spec"]["containers"]
+    larger = [containers[0] | {"resources": {"requests": {"cpu": "9", "memory": "1G"}}}]
+    refused("PATCH", f"{path_of_pod(pod)}/resize", {"spec": {"containers": larger}}, "cannot be resized")
+
+    spec = {"containers": [{"name": "work", "image": "none"}], "schedulingGates": [{"name": "tollgate.dev/admitted"}]}
+    gated, others = (
+        bed.plane.sure("POST", "/api/v1/namespaces/etl/pods", {"metadata": metadata, "spec": spec})
+        for metadata in ({"name": "gated", "labels": {"tollgate.dev/job-uid": "none"}}, {"name": "others"})
+    )
+    refused("PATCH", path_of_pod(gated), {"spec": {"schedulingGates": []}}, "removes the gate")
+
+    token = bed.controllers_token
+    refused("DELETE", path_of_pod(others), None, "only the pods of admitted Jobs", token)
+    swapped = {"spec": {"containers": [containers[0] | {"image": "other"}]}}
+    refused("PATCH", path_of_pod(pod), swapped, "what a pod runs", token)
+    for method, path in (("GET", "/api/v1/secrets"), ("DELETE", path_of(running)), ("POST", jobs)):
+        refused(method, path, None, "forbidden", token)
+    bed.kubelets.finish(bed.started(running))
+    bed.delete(waiting)
+
+
+def waiting_jobs_say_why_and_can_be_edited_or_deleted(bed: Bed) -> None:
+    blocker = bed.create(manifest("blocker", 60, FOREVER, at="fra"))
+    bed.started(blocker)
+    edited = bed.create(manifest("edited", 8, inputs="[{sites: [fra], gb: 1, allowed_sites: [fra]}]"))
+    deleted = bed.create(manifest("deleted", 8, at="fra"), 0)
+    bed.told(edited, "Waiting", "no_capacity: it waits for fra")
+    bed.told(deleted, "Waiting")
+    described = bed.plane.kubectl("describe", "job", "edited", "--namespace=etl").stdout
+    assert "it waits for fra" in described, described
+    bed.delete(deleted)
+    annotate(bed, edited, "inputs", "[{sites: [fra], gb: 1}]")
+    assert bed.completes(edited)[0].site != "fra"
+    expect(lambda: not bed.get("/v1/queries?state=waiting")["queries"], "end of the old queries")
+    bed.kubelets.finish(bed.started(blocker))
+
+
+def a_deleted_job_keeps_its_room_until_its_pods_have_gone(bed: Bed) -> None:
+    """Its successor has its name, and needs the same room."""
+    for propagation in ("Background", "Orphan"):
+        job = behaving(manifest("same", WHOLE_SITE, FOREVER, at="iad"), stop_s=3, stuck="")
+        slow = bed.create(job, 0, 1)
+        run = bed.started(slow)
+        behind = bed.create(manifest(f"behind-{propagation.lower()}", WHOLE_SITE, at="iad"))
+        bed.delete(slow, propagation)
+        bed.gone(slow)
+        assert run.outcome == "stopped", run
+        assert bed.completes(behind)[0].start > run.end
+
+
+def failed_pods_are_retried_under_the_same_lease(bed: Bed) -> None:
+    job = behaving(manifest("flaky", 4), fails=1)
+    job["spec"]["activeDeadlineSeconds"] = 1000
+    first, second = bed.completes(bed.create(job, 1, 2))
+    assert (first.outcome, first.query) == ("failed", second.query), (first, second)
+
+
+def a_pod_that_outgrows_its_template_is_admitted_anew(bed: Bed) -> None:
+    bed.add_namespace("limited")
+    limits = {"limits": [{"type": "Container", "defaultRequest": {"memory": "100G"}}]}
+    bed.plane.sure("POST", "/api/v1/namespaces/limited/limitranges", {"metadata": {"name": "all"}, "spec": limits})
+    job = manifest("grown", tenant="limited")
+    del job["spec"]["template"]["spec"]["containers"][0]["resources"]["requests"]["memory"]
+    job = bed.create(job)
+    assert bed.completes(job)[0].needs["memory_gb"] == 100
+    bed.told(job, "Stopped", "larger than its template")
+
+
+def a_preempted_job_moves_to_another_site(bed: Bed) -> None:
+    job = manifest("spare", 32, FOREVER, preemptible="true", inputs="[{sites: [fra], gb: 1}]")
+    job["spec"]["backoffLimit"] = 0
+    job["spec"]["template"]["spec"]["terminationGracePeriodSeconds"] = 600
+    job = bed.create(behaving(job, stop_s=FOREVER), 1, math.inf)
+    assert bed.started(job).site == "fra"
+    urgent = bed.create(manifest("urgent", WHOLE_SITE, FOREVER, at="fra"))
+    bed.told(job, "Stopped", "preempted")
+    expect(lambda: [run for run in bed.kubelets.of(job) if run.site != "fra"], "pod at another site")
+    bed.kubelets.finish(bed.started(urgent))
+    finish_last(bed, job)
+
+
+def finish_last(bed: Bed, job: Json) -> None:
+    """A busy machine can cost preemptible work its spare again."""
+
+    def finished() -> bool:
+        for run in bed.kubelets.of(job):
+            if run.outcome == "running" and "deletionTimestamp" not in bed.kubelets.pods[run.pod]["metadata"]:
+                bed.kubelets.finish(run)
+        return "Complete" in bed.conditions(job)
+
+    expect(finished, f"completion of {path_of(job)}")
+
+
+def with_every_copy_down_kubernetes_stops_the_pods_in_time(bed: Bed) -> None:
+    running = bed.create(behaving(manifest("outlasting", WHOLE_SITE, FOREVER, at="sin"), stop_s=FOREVER), 0, 1)
+    brief = bed.create(manifest("brief", 1, FOREVER, at="fra"))
+    run = bed.started(running)
+    bed.started(brief)
+    for copy in bed.copies:
+        copy.stop()
+    down = time.time()
+    later = bed.create(manifest("later", WHOLE_SITE, at="sin"))
+    bed.kubelets.finish(bed.started(brief))
+    expect(lambda: run.outcome == "stopped", "stop by the deadline")
+    assert run.end - down > OUTAGE_S, f"it was stopped after {run.end - down} s"
+    assert not bed.kubelets.of(later)
+    for copy in bed.copies:
+        copy.wanted = True
+    assert expect(lambda: bed.conditions(running).get("Failed"), "failure") == "DeadlineExceeded"
+    bed.completes(later)
+    bed.told(running, "Stopped", "not extended in time")
+
+
+def a_cancelled_query_is_queued_again(bed: Bed) -> None:
+    job = bed.create(behaving(manifest("cancelled", WHOLE_SITE, FOREVER, at="fra"), stop_s=2), 1, 2)
+    first = bed.started(job)
+    behind = bed.create(manifest("after-cancel", WHOLE_SITE, at="fra"))
+    bed.cancelled_by_hand.add(first.query)
+    bed.post(first.query, "cancel")
+    bed.told(job, "Stopped", "cancelled")
+    bed.kubelets.finish(bed.started(job, 2))
+    bed.completes(job)
+    bed.completes(behind)
+
+
+def a_job_whose_cell_is_lost_is_suspended_in_time_and_moves(bed: Bed) -> None:
+    job = manifest("stranded", 8, FOREVER, inputs="[{sites: [sin, iad], gb: 1}]")
+    job["spec"]["backoffLimit"] = 0
+    job = bed.create(behaving(job, stop_s=FOREVER), 1, 2)
+    first = bed.started(job)
+    cell = bed.get(f"/v1/home?site={first.query.partition('@')[2]}")["cell"]
+    replicas = bed.named(role="replica", cell=cell)
+    bed.send(signal.SIGSTOP, *replicas)
+    frozen = time.time()
+    bed.leading_copy().process.kill()
+    bed.told(job, "Stopped", "could not be renewed")
+    second = bed.started(job, 2)
+    assert frozen + OUTAGE_S < first.end < frozen + 60, f"it was stopped after {first.end - frozen} s"
+    bed.send(signal.SIGCONT, *replicas)
+    bed.kubelets.finish(second)
+    bed.completes(job)
+
+
+def leases_are_kept_while_the_api_server_is_away(bed: Bed) -> None:
+    job = bed.create(manifest("unwatched", 8, FOREVER))
+    run = bed.started(job)
+    leader = bed.leading_copy()
+    process, failures = leader.process, leader.metric("failures_total")
+    bed.plane.api_server.kill()
+    until(lambda: False, 12)  # Longer than the election's term.
+    assert leader.metric("failures_total") > failures
+    assert process.poll() is None
+    bed.plane.start_api_server()
+    bed.kubelets.finish(run)
+    bed.completes(job)
+    bed.completes(bed.create(manifest("after-the-outage")))
+
+
+def edits_that_no_policy_stops_keep_the_promises(bed: Bed) -> None:
+    bed.add_namespace("lax", enforced=False)
+    edits = {
+        "suspended": {"spec": {"suspend": True}},
+        "forgetful": {"metadata": {"annotations": {"tollgate.dev/state": None}}},
+    }
+    for name, edit in edits.items():
+        job = bed.create(behaving(manifest(name, 8, FOREVER, tenant="lax"), stop_s=1), 1, 2)
+        bed.started(job)
+        bed.plane.sure("PATCH", path_of(job), edit)
+        bed.kubelets.finish(bed.started(job, 2))
+        bed.completes(job)
+
+    job = manifest("widened", 8, 2, tenant="lax")
+    job["spec"] |= {"parallelism": 1, "completions": 4}
+    job = bed.create(job, 4)
+    bed.started(job)
+    bed.plane.sure("PATCH", path_of(job), {"spec": {"parallelism": 4}})
+    bed.completes(job)
+
+    job = bed.create(behaving(manifest("unlabelled", 8, FOREVER, tenant="lax"), stop_s=1), 0, 1)
+    bed.started(job)
+    bed.plane.sure("PATCH", path_of(job), {"metadata": {"labels": None}})
+    expect(lambda: "finalizers" not in bed.plane.sure("GET", path_of(job))["metadata"], "release")
+
+    job = bed.create(behaving(manifest("forced", 8, FOREVER, tenant="lax"), stop_s=1), 0, 1)
+    run = bed.started(job)
+    bed.plane.sure("PATCH", path_of(job), {"metadata": {"finalizers": None}})
+    bed.delete(job, "Orphan")
+    expect(lambda: run.outcome == "stopped", "stop of the orphan")
+
+
+def a_jobs_own_deadline_holds(bed: Bed) -> None:
+    job = manifest("hurried", 1, FOREVER)
+    job["spec"]["activeDeadlineSeconds"] = 4
+    job = bed.create(job, 0, 1)
+    assert expect(lambda: bed.conditions(job).get("Failed"), "failure", OUTAGE_S) == "DeadlineExceeded"
+
+
+SHORT = (
+    the_manuals_job_runs,
+    bad_jobs_are_told_why_and_stop_no_other,
+    the_policy_and_the_rights_hold,
+    waiting_jobs_say_why_and_can_be_edited_or_deleted,
+    a_deleted_job_keeps_its_room_until_its_pods_have_gone,
+    a_pod_that_outgrows_its_template_is_admitted_anew,
+    a_preempted_job_moves_to_another_site,
+    with_every_copy_down_kubernetes_stops_the_pods_in_time,
+)
+ALL = (
+    *SHORT,
+    failed_pods_are_retried_under_the_same_lease,
+    a_jobs_own_deadline_holds,
+    a_cancelled_query_is_queued_again,
+    edits_that_no_policy_stops_keep_the_promises,
+    leases_are_kept_while_the_api_server_is_away,
+    a_job_whose_cell_is_lost_is_suspended_in_time_and_moves,
+)
