@@ -187,13 +187,17 @@ def finish_last(bed: Bed, job: Json) -> None:
 def with_every_copy_down_kubernetes_stops_the_pods_in_time(bed: Bed) -> None:
     running = bed.create(behaving(manifest("outlasting", WHOLE_SITE, FOREVER, at="sin"), stop_s=FOREVER), 0, 1)
     brief = bed.create(manifest("brief", 1, FOREVER, at="fra"))
+    deleted = bed.create(manifest("deleted-meanwhile", 1, FOREVER, at="iad"), 0, 1)
     run = bed.started(running)
     bed.started(brief)
+    bed.started(deleted)
     for copy in bed.copies:
         copy.stop()
     down = time.time()
     later = bed.create(manifest("later", WHOLE_SITE, at="sin"))
     bed.kubelets.finish(bed.started(brief))
+    bed.delete(deleted)
+    expect(lambda: bed.started(deleted).outcome == "stopped", "stop of the deleted Job")
     expect(lambda: run.outcome == "stopped", "stop by the deadline")
     assert run.end - down > OUTAGE_S, f"it was stopped after {run.end - down} s"
     assert not bed.kubelets.of(later)
@@ -201,6 +205,7 @@ def with_every_copy_down_kubernetes_stops_the_pods_in_time(bed: Bed) -> None:
         copy.wanted = True
     assert expect(lambda: bed.conditions(running).get("Failed"), "failure") == "DeadlineExceeded"
     bed.completes(later)
+    bed.gone(deleted)
     bed.told(running, "Stopped", "not extended in time")
 
 

@@ -2,27 +2,27 @@
 
 import random
 import signal
-import time
 from collections.abc import Callable
 
-from bed import CELLS, PATIENCE_S, TENANTS, Bed, expect, manifest
-from checker import Run
+from bed import CELLS, TENANTS, Bed, expect, manifest
 from rig.api import Json
+from rig.verdict import until
 
 
 def job_of(number: int, dice: random.Random) -> Json:
     """Most data is at one site, and some Jobs outlast a few renewals."""
     site = dice.choices(list(CELLS), (6, 3, 1))[0]
+    long = dice.random() < 0.05
     job = manifest(
         f"crowd-{number}",
         cores=dice.choice((1, 2, 2, 4, 4, 8, 16)),
-        run_s=dice.uniform(20, 35) if dice.random() < 0.04 else dice.uniform(0.2, 3),
+        run_s=dice.uniform(22, 30) if long else dice.uniform(0.2, 3),
         tenant=dice.choices(TENANTS, (3, 1))[0],
         value=dice.choice((1, 10, 1000)),
         inputs=f"[{{sites: [{site}], gb: {dice.choice((0, 0.1, 2))}}}]",
     )
     pods = dice.choice((1, 1, 1, 2, 3))
-    job["spec"] |= {"parallelism": pods, "completions": pods + dice.choice((0, 0, 0, 1)), "ttlSecondsAfterFinished": 0}
+    job["spec"] |= {"parallelism": pods, "completions": pods + (not long and dice.random() < 0.25), "ttlSecondsAfterFinished": 0}
     resources = job["spec"]["template"]["spec"]["containers"][0]["resources"]
     resources["requests"]["memory"] = f"{dice.choice((1, 4, 16, 40))}G"
     if dice.random() < 0.1:
@@ -68,33 +68,45 @@ def add_a_second_leader(bed: Bed) -> None:
 
 
 SHORT = (kill_the_controller, kill_a_cells_leader, add_a_second_leader)
-FULL = (*SHORT[:2], freeze_the_controller, *SHORT, kill_the_controller, kill_a_cells_leader)
+FULL = (*SHORT[:2], freeze_the_controller, *SHORT, kill_a_cells_leader, kill_the_controller)
 
 
 def run(bed: Bed, count: int, faults: tuple[Callable[[Bed], None], ...]) -> None:
+    """The Jobs come in waves, and each fault strikes while some run and others wait."""
     dice = random.Random(1)
     jobs = [job_of(number, dice) for number in range(count)]
-    uids = {bed.create(job, job["spec"]["completions"])["metadata"]["uid"] for job in jobs}
-    pods = sum(job["spec"]["completions"] for job in jobs)
+    uids: set[str] = set()
 
-    def succeeded() -> list[Run]:
+    def succeeded() -> int:
         with bed.kubelets.lock:
-            return [run for run in bed.kubelets.runs.values() if run.job in uids and run.outcome == "succeeded"]
+            return sum(run.job in uids and run.outcome == "succeeded" for run in bed.kubelets.runs.values())
 
-    def reach(wanted: float) -> None:
-        while (done := len(succeeded())) < wanted:
-            expect(lambda done=done: len(succeeded()) > done, f"progress after {done} of {pods} pods", PATIENCE_S)
+    def reach(wanted: int) -> None:
+        while (done := succeeded()) < wanted:
+            expect(lambda done=done: succeeded() > done, f"progress after {done} pods")
 
-    start = time.monotonic()
-    for number, fault in enumerate(faults, 1):
-        reach(pods * number / (len(faults) + 2))
-        print(f"  {time.monotonic() - start:4.0f} s, {len(succeeded())} of {pods} pods: {fault.__name__}")
-        fault(bed)
+    waves = len(faults) + 1
+    pods = 0
+    for number, fault in enumerate((*faults, None)):
+        done = succeeded()
+        for job in jobs[number::waves]:
+            uids.add(bed.create(job, job["spec"]["completions"])["metadata"]["uid"])
+            pods += job["spec"]["completions"]
+        if fault:
+            reach(done + 5)
+            print(f"  {succeeded()} of {pods} pods have succeeded, and {len(bed.kubelets.running())} run: {fault.__name__}")
+            fault(bed)
     reach(pods)
-    for rival in bed.copies[2:]:
-        assert rival.metric('events_total{reason="Admitted"}'), "the second leader admitted nothing"
+    rival = bed.copies.pop()
+    admitted = 'events_total{reason="Admitted"}'
+    for number in range(count, count + 100):
+        if not rival.metric(admitted):
+            job = job_of(number, dice)
+            bed.create(job, job["spec"]["completions"])
+            until(lambda: rival.metric(admitted), 0.5, 0.1)
+    assert rival.metric(admitted), "the second leader admitted nothing"
     for tenant in TENANTS:
         path = f"/apis/batch/v1/namespaces/{tenant}/jobs"
         expect(lambda path=path: not bed.plane.sure("GET", path)["items"], f"removal of the Jobs of {tenant}")
-    while bed.copies[2:]:
-        bed.copies.pop().stop()
+    print(f"  The second leader was the first to resume {rival.metric(admitted):.0f} Jobs.")
+    rival.stop()

@@ -2,6 +2,7 @@ package dev.tollgate.kubernetes;
 
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.QueryId;
 import io.fabric8.kubernetes.api.model.batch.v1.Job;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
@@ -55,14 +56,14 @@ record JobState(
             return first;
         }
         try {
-            JobState state = Json.parse(text.getBytes(StandardCharsets.UTF_8), JobState.class);
+            JobState state = Json.parseReply(text.getBytes(StandardCharsets.UTF_8), JobState.class);
             Admission admission = state.admission;
             boolean own = uid.equals(state.uid)
                     && state.attempt > 0
                     && (admission == null
                             || (admission.id != null
                                     && admission.pod != null
-                                    && admission.id.startsWith(state.idPrefix(job))));
+                                    && QueryId.check(admission.id).startsWith(state.idPrefix(job))));
             return own ? state : first;
         } catch (InvalidInputException unreadable) {
             return first;
