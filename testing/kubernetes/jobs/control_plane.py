@@ -52,7 +52,9 @@ class ControlPlane:
             f"--initial-advertise-peer-urls={peers}",
             f"--initial-cluster=default={peers}",
         )
-        subprocess.run(["openssl", "genrsa", "-out", self.work.folder / "accounts.key"], check=True, capture_output=True)
+        subprocess.run(
+            ["openssl", "genrsa", "-out", self.work.folder / "accounts.key"], check=True, capture_output=True
+        )
         self.start_api_server()
         own = (f"--kubeconfig={self.kubeconfig}", "--leader-elect=false", "--secure-port=0", *RATE)
         self.spawn("kube-controller-manager", *own, f"--controllers={CONTROLLERS}")

@@ -22,7 +22,11 @@ def job_of(number: int, dice: random.Random) -> Json:
         inputs=f"[{{sites: [{site}], gb: {dice.choice((0, 0.1, 2))}}}]",
     )
     pods = dice.choice((1, 1, 1, 2, 3))
-    job["spec"] |= {"parallelism": pods, "completions": pods + (not long and dice.random() < 0.25), "ttlSecondsAfterFinished": 0}
+    job["spec"] |= {
+        "parallelism": pods,
+        "completions": pods + (not long and dice.random() < 0.25),
+        "ttlSecondsAfterFinished": 0,
+    }
     resources = job["spec"]["template"]["spec"]["containers"][0]["resources"]
     resources["requests"]["memory"] = f"{dice.choice((1, 4, 16, 40))}G"
     if dice.random() < 0.1:
@@ -94,7 +98,9 @@ def run(bed: Bed, count: int, faults: tuple[Callable[[Bed], None], ...]) -> None
             pods += job["spec"]["completions"]
         if fault:
             reach(done + 5)
-            print(f"  {succeeded()} of {pods} pods have succeeded, and {len(bed.kubelets.running())} run: {fault.__name__}")
+            print(
+                f"  {succeeded()} of {pods} pods have succeeded, and {len(bed.kubelets.running())} run: {fault.__name__}"
+            )
             fault(bed)
     reach(pods)
     rival = bed.copies.pop()
