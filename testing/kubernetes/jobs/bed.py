@@ -1,4 +1,4 @@
-"""Three cells, a control plane with nodes far larger than their sites, and copies of the controller with their real rights."""
+"""Three cells, a control plane with nodes far larger than their sites, and controllers with their real rights."""
 
 import itertools
 import re
@@ -22,6 +22,11 @@ T = TypeVar("T")
 CELLS = {"fra": "eu", "iad": "us", "sin": "ap"}
 CAPACITY = {"cores": 64, "memory_gb": 256, "gpus": 4}
 TENANTS = ("etl", "ml")
+LIMITED = [
+    {"name": "brief", "max_lease_s": 10},
+    {"name": "timed", "max_run_s": 5},
+    {"name": "single", "max_running": 1},
+]
 FOREVER = 1e6
 OUTAGE_S = 30
 """With a grace of 2 s it makes leases of 60 s, the longest that are renewed in groups."""
@@ -117,7 +122,7 @@ class Bed(Local):
         self.metrics_ports = itertools.count(self.ports(8))
 
     def open(self) -> None:
-        topology = mesh(CELLS, CAPACITY["cores"], whole_resources=["gpus"])
+        topology = mesh(CELLS, CAPACITY["cores"], whole_resources=["gpus"], tenants=LIMITED)
         for site in topology["sites"]:
             site["resources"] = {name: CAPACITY[name] for name in ("memory_gb", "gpus")}
         with ThreadPoolExecutor() as threads:

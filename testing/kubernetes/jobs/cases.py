@@ -1,4 +1,4 @@
-"""Single Jobs in awkward situations. Each case leaves the sites empty, and the checker then judges all that they ran."""
+"""Single Jobs in awkward situations. Each case leaves the sites empty, and the checker judges all that they ran."""
 
 import json
 import math
@@ -7,6 +7,7 @@ import signal
 import time
 
 from bed import FOREVER, OUTAGE_S, Bed, expect, manifest, path_of
+from crowd import kill_the_controller
 from kubelets import path_of as path_of_pod
 from rig.api import Json
 from rig.verdict import ROOT, until
@@ -293,6 +294,54 @@ def a_jobs_own_deadline_holds(bed: Bed) -> None:
     assert expect(lambda: bed.conditions(job).get("Failed"), "failure", OUTAGE_S) == "DeadlineExceeded"
 
 
+def a_job_that_would_be_late_is_not_started(bed: Bed) -> None:
+    blocker = bed.create(manifest("in-the-way", WHOLE_SITE, FOREVER, at="fra"))
+    bed.started(blocker)
+    late = bed.create(manifest("late", at="fra", duration_s=2, finish_within_s=5), 0)
+    bed.completes(bed.create(manifest("timely", duration_s=2, finish_within_s=600)))
+    bed.told(late, "Invalid", "can no longer be met")
+    bed.kubelets.finish(bed.started(blocker))
+    bed.completes(blocker)
+
+
+def a_namespace_has_its_tenants_limits(bed: Bed) -> None:
+    for tenant in ("brief", "timed", "single"):
+        bed.add_namespace(tenant)
+    for tenant, words in (("brief", "max_lease_s"), ("timed", "max_run_s")):
+        job = bed.create(manifest("limited", tenant=tenant), 0)
+        bed.told(job, "", words)
+        bed.delete(job)
+    first = bed.create(manifest("first", run_s=FOREVER, tenant="single"))
+    run = bed.started(first)
+    second = bed.create(manifest("second", tenant="single"))
+    bed.told(second, "Waiting", "over_quota")
+    bed.kubelets.finish(run)
+    assert bed.completes(second)[0].start > run.end
+
+
+def preemptible_work_is_taken_over(bed: Bed) -> None:
+    job = bed.create(manifest("spare-too", 8, FOREVER, preemptible="true"))
+    run = bed.started(job)
+    kill_the_controller(bed)
+    assert not until(lambda: run.outcome != "running", 5), "it was stopped by the change of leader"
+    bed.kubelets.finish(run)
+    bed.completes(job)
+
+
+def a_job_that_waits_in_a_lost_cell_asks_another(bed: Bed) -> None:
+    blocker = bed.create(manifest("at-fra", WHOLE_SITE, FOREVER, at="fra"))
+    bed.started(blocker)
+    job = bed.create(manifest("homeless", at="fra", inputs="[{sites: [sin], gb: 0}, {sites: [fra], gb: 0}]"), 0)
+    bed.told(job, "Waiting", "no_capacity")
+    replicas = bed.named(role="replica", cell="ap")
+    bed.send(signal.SIGSTOP, *replicas)
+    expect(lambda: bed.get("/v1/queries?state=waiting")["queries"], "query in another cell")
+    bed.send(signal.SIGCONT, *replicas)
+    bed.delete(job)
+    expect(lambda: not any(map(bed.get("/v1/queries?state=waiting").get, ("queries", "missing_cells"))), "empty line")
+    bed.kubelets.finish(bed.started(blocker))
+
+
 SHORT = (
     the_manuals_job_runs,
     bad_jobs_are_told_why_and_stop_no_other,
@@ -307,6 +356,10 @@ ALL = (
     *SHORT,
     failed_pods_are_retried_under_the_same_lease,
     a_jobs_own_deadline_holds,
+    a_job_that_would_be_late_is_not_started,
+    a_namespace_has_its_tenants_limits,
+    preemptible_work_is_taken_over,
+    a_job_that_waits_in_a_lost_cell_asks_another,
     a_cancelled_query_is_queued_again,
     edits_that_no_policy_stops_keep_the_promises,
     leases_are_kept_while_the_api_server_is_away,

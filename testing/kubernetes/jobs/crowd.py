@@ -98,9 +98,7 @@ def run(bed: Bed, count: int, faults: tuple[Callable[[Bed], None], ...]) -> None
             pods += job["spec"]["completions"]
         if fault:
             reach(done + 5)
-            print(
-                f"  {succeeded()} of {pods} pods have succeeded, and {len(bed.kubelets.running())} run: {fault.__name__}"
-            )
+            print(f"  {succeeded()} of {pods} pods are done, and {len(bed.kubelets.running())} run: {fault.__name__}")
             fault(bed)
     reach(pods)
     rival = bed.copies.pop()

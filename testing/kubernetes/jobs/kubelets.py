@@ -1,7 +1,7 @@
-"""Stands in for every node's kubelet. It runs no container: it reports a bound pod as running, waits, and reports its end.
+"""Stands in for every node's kubelet. It runs no container: it reports a bound pod as running, and later as ended.
 
-A pod's annotations say how it behaves: `trial/run-s` until it succeeds, `trial/stop-s` from SIGTERM until it exits, which
-its grace cuts short, and `trial/fails` for how many of its Job's pods fail. With `trial/stuck`, it ignores its grace.
+A pod's annotations say how it behaves: `trial/run-s` until it succeeds, `trial/stop-s` from SIGTERM until it exits,
+which its grace cuts short, and `trial/fails` for how many of its Job's pods fail. `trial/stuck` ignores the grace.
 """
 
 import threading

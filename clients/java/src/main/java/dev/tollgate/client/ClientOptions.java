@@ -75,11 +75,21 @@ public record ClientOptions(
 
     public ClientOptions withUrls(List<URI> other) {
         return new ClientOptions(
-                other, token, tokenFile, authority, patience, recorder, batching, retryBusy, followSpeeds, cancelStopped);
+                other,
+                token,
+                tokenFile,
+                authority,
+                patience,
+                recorder,
+                batching,
+                retryBusy,
+                followSpeeds,
+                cancelStopped);
     }
 
     public ClientOptions withToken(@Nullable String other) {
-        return new ClientOptions(urls, other, null, authority, patience, recorder, batching, retryBusy, followSpeeds, cancelStopped);
+        return new ClientOptions(
+                urls, other, null, authority, patience, recorder, batching, retryBusy, followSpeeds, cancelStopped);
     }
 
     /** The token is that in the file, and follows it. A blank file holds none. */
@@ -94,31 +104,38 @@ public record ClientOptions(
                 recorder,
                 batching,
                 retryBusy,
-                followSpeeds, cancelStopped);
+                followSpeeds,
+                cancelStopped);
     }
 
     public ClientOptions withAuthority(@Nullable Path other) {
-        return new ClientOptions(urls, token, tokenFile, other, patience, recorder, batching, retryBusy, followSpeeds, cancelStopped);
+        return new ClientOptions(
+                urls, token, tokenFile, other, patience, recorder, batching, retryBusy, followSpeeds, cancelStopped);
     }
 
     public ClientOptions withPatience(Duration other) {
-        return new ClientOptions(urls, token, tokenFile, authority, other, recorder, batching, retryBusy, followSpeeds, cancelStopped);
+        return new ClientOptions(
+                urls, token, tokenFile, authority, other, recorder, batching, retryBusy, followSpeeds, cancelStopped);
     }
 
     public ClientOptions withRecorder(Consumer<Exchange> other) {
-        return new ClientOptions(urls, token, tokenFile, authority, patience, other, batching, retryBusy, followSpeeds, cancelStopped);
+        return new ClientOptions(
+                urls, token, tokenFile, authority, patience, other, batching, retryBusy, followSpeeds, cancelStopped);
     }
 
     public ClientOptions withBatching(Batching other) {
-        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, other, retryBusy, followSpeeds, cancelStopped);
+        return new ClientOptions(
+                urls, token, tokenFile, authority, patience, recorder, other, retryBusy, followSpeeds, cancelStopped);
     }
 
     public ClientOptions withRetryBusy(boolean other) {
-        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, batching, other, followSpeeds, cancelStopped);
+        return new ClientOptions(
+                urls, token, tokenFile, authority, patience, recorder, batching, other, followSpeeds, cancelStopped);
     }
 
     public ClientOptions withFollowSpeeds(boolean other) {
-        return new ClientOptions(urls, token, tokenFile, authority, patience, recorder, batching, retryBusy, other, cancelStopped);
+        return new ClientOptions(
+                urls, token, tokenFile, authority, patience, recorder, batching, retryBusy, other, cancelStopped);
     }
 
     public ClientOptions withCancelStopped(boolean other) {

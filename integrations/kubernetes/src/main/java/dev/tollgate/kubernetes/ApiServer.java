@@ -1,18 +1,18 @@
 package dev.tollgate.kubernetes;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tollgate.formats.Json;
+import io.fabric8.kubernetes.api.model.HasMetadata;
 import io.fabric8.kubernetes.api.model.Pod;
 import io.fabric8.kubernetes.api.model.PodSchedulingGate;
 import io.fabric8.kubernetes.api.model.batch.v1.Job;
 import io.fabric8.kubernetes.client.KubernetesClient;
+import io.fabric8.kubernetes.client.KubernetesClientException;
 import io.fabric8.kubernetes.client.dsl.base.PatchContext;
 import io.fabric8.kubernetes.client.dsl.base.PatchType;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.fabric8.kubernetes.api.model.HasMetadata;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import io.fabric8.kubernetes.client.KubernetesClientException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,8 @@ final class ApiServer {
 
     /** Whether the object has changed or gone since it was read. */
     static boolean isOutdated(RuntimeException fault) {
-        return fault instanceof KubernetesClientException failed && Set.of(404, 409).contains(failed.getCode());
+        return fault instanceof KubernetesClientException failed
+                && Set.of(404, 409).contains(failed.getCode());
     }
 
     /** Whether a repeat would fail too. */
@@ -42,7 +43,10 @@ final class ApiServer {
     @Nullable
     Job latest(Job job) {
         Job found = client.resource(job).get();
-        return found != null && found.getMetadata().getUid().equals(job.getMetadata().getUid()) ? found : null;
+        return found != null
+                        && found.getMetadata().getUid().equals(job.getMetadata().getUid())
+                ? found
+                : null;
     }
 
     List<Pod> livePods(Job job) {

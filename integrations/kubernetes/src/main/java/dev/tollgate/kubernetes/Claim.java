@@ -1,5 +1,7 @@
 package dev.tollgate.kubernetes;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * nothing to wait out, and two leaders do not take it from each other.
  */
 final class Claim {
+    private static final long LONGEST_ELECTION_NS = 15_000_000_000L;
+
     final int attempt;
 
     /** Null if the Job was already admitted. */
@@ -22,6 +26,7 @@ final class Claim {
     private @Nullable String id;
     private @Nullable CompletableFuture<Reservation> answer;
     private boolean ended;
+    private volatile @Nullable Long elsewhereSinceNs;
     private volatile @Nullable Reservation reservation;
     private volatile @Nullable Throwable failure;
 
@@ -68,6 +73,31 @@ final class Claim {
     /** Whether the cluster has said that it holds nothing under this ID, as after a fence or a restore. */
     boolean isUnknown() {
         return failure instanceof TollgateException refused && (refused.status() == 404 || refused.status() == 410);
+    }
+
+    /**
+     * For a query that may wait in a silent cell. If new IDs have gone to another cell for longer than an election takes,
+     * this one has lost its home.
+     */
+    void lookForAnotherHome(String whole) {
+        if (asked != null) {
+            var unused = client.idSuffix(asked.homeSite()).thenAccept(suffix -> {
+                long sinceNs = requireNonNullElse(elsewhereSinceNs, System.nanoTime());
+                elsewhereSinceNs = whole.endsWith(suffix) ? null : sinceNs;
+                if (hasLostItsHome()) {
+                    onChange.run();
+                }
+            });
+        }
+    }
+
+    void heardFromItsHome() {
+        elsewhereSinceNs = null;
+    }
+
+    boolean hasLostItsHome() {
+        Long sinceNs = elsewhereSinceNs;
+        return sinceNs != null && System.nanoTime() - sinceNs > LONGEST_ELECTION_NS;
     }
 
     /** Frees its room, or takes it out of the line. The future never fails: a lease that nobody could end expires. */

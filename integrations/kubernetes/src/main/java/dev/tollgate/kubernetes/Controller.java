@@ -141,8 +141,7 @@ public final class Controller {
                 return null;
             }
             JobKeeper keeper = known != null ? known : new JobKeeper(around, job, () -> wake(key));
-            keeper.saw(job);
-            keeper.setWatched(watched);
+            keeper.known.sawInWatch(job, watched);
             return keeper;
         });
         wake(key);

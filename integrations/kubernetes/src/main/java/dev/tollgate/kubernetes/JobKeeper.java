@@ -17,11 +17,10 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,17 +65,14 @@ final class JobKeeper {
     /** The time between an attempt that has failed and the next. It ends early if what that depended on changes. */
     private record Pause(Phase phase, Instant until, List<Object> premises) {}
 
+    final KnownJob known;
     private final Surroundings around;
     private final Runnable wake;
-    private final AtomicReference<Job> newest;
     private final Events.Teller teller;
-    private volatile boolean unwatched;
     private volatile Phase phase = Phase.WAITING;
     private volatile Instant due = Instant.MIN;
     private volatile @Nullable Claim claim;
 
-    private boolean stale;
-    private volatile boolean gone;
     private JobState state;
     private @Nullable Pause pause;
     private @Nullable CompletableFuture<?> release;
@@ -85,18 +81,9 @@ final class JobKeeper {
     JobKeeper(Surroundings around, Job job, Runnable wake) {
         this.around = around;
         this.wake = wake;
-        newest = new AtomicReference<>(job);
+        known = new KnownJob(around.api(), job);
         state = JobState.of(job);
-        teller = around.events().teller(newest::get);
-    }
-
-    void saw(Job job) {
-        newest.accumulateAndGet(job, (kept, seen) -> Jobs.version(seen) > Jobs.version(kept) ? seen : kept);
-    }
-
-    /** A Job leaves the watch when it is deleted, and also when it loses its label. */
-    void setWatched(boolean watched) {
-        unwatched = !watched;
+        teller = around.events().teller(known::get);
     }
 
     Phase phase() {
@@ -112,19 +99,19 @@ final class JobKeeper {
     boolean isUrgent() {
         Claim held = claim;
         Reservation decided = held == null ? null : held.reservation();
-        return newest.get().hasFinalizer(Names.FINALIZER) || (decided != null && decided.mayRun());
+        return known.get().hasFinalizer(Names.FINALIZER) || (decided != null && decided.mayRun());
     }
 
     boolean canBeForgotten() {
-        return phase == Phase.DONE && unwatched;
+        return phase == Phase.DONE && !known.isWatched();
     }
 
-    /** Its query's ID, while that has no decision. */
+    /** Its query, while that has no decision. */
     @Nullable
-    String waitingId() {
+    Claim undecided() {
         Claim asked = claim;
         return phase == Phase.WAITING && asked != null && asked.reservation() == null && asked.failure() == null
-                ? asked.id()
+                ? asked
                 : null;
     }
 
@@ -135,14 +122,10 @@ final class JobKeeper {
     /** Does what the Job needs now. It may be called at any time, and again after a failure. */
     synchronized void step() {
         try {
-            if ((stale || unwatched) && !gone) {
-                reread();
-            }
-            stale = false;
             due = now().plus(SOON);
-            advance(newest.get());
+            advance(known.current());
         } catch (RuntimeException fault) {
-            stale = true;
+            known.doubt();
             due = now().plus(SOON);
             if (!ApiServer.isOutdated(fault)) {
                 throw fault;
@@ -153,7 +136,7 @@ final class JobKeeper {
 
     private void advance(Job job) {
         JobState written = JobState.of(job);
-        if (written.isBehind(state) && !gone) {
+        if (written.isBehind(state) && !known.isGone()) {
             // Versions only grow, so somebody has edited the annotation.
             Admission held = state.admission();
             save(job, held == null ? state : state.with(held.stoppedFor("Its " + Names.STATE + " was edited.")));
@@ -164,7 +147,7 @@ final class JobKeeper {
         dropClaimIfPassed(admission);
         if (admission == null) {
             queue(job);
-        } else if (admission.stopping() != null || gone || Jobs.isOver(job)) {
+        } else if (admission.stopping() != null || known.isGone() || Jobs.isOver(job)) {
             phase = Phase.STOPPING;
             drain(job, admission);
         } else {
@@ -193,7 +176,7 @@ final class JobKeeper {
     private void queue(Job job) {
         Claim held = claim;
         due = now().plus(AFTER_REFUSAL);
-        if (gone || Jobs.isOver(job)) {
+        if (known.isGone() || Jobs.isOver(job)) {
             leave(job, held);
         } else if (!Jobs.isManaged(job)) {
             // With its label back, it could be admitted under the same ID.
@@ -214,7 +197,7 @@ final class JobKeeper {
         if (held != null) {
             dropClaim(held);
         }
-        if (!gone && job.hasFinalizer(Names.FINALIZER)) {
+        if (!known.isGone() && job.hasFinalizer(Names.FINALIZER)) {
             save(job, state);
         }
         phase = Phase.DONE;
@@ -224,7 +207,8 @@ final class JobKeeper {
     private void ask(Job job, @Nullable Claim held) {
         JobQuery wanted = null;
         try {
-            wanted = JobQuery.of(job, state, around.settings(), around.topology().countsMemory());
+            wanted =
+                    JobQuery.of(job, state, around.settings(), around.topology().countsMemory());
         } catch (InvalidInputException fault) {
             phase = Phase.INVALID;
             teller.tell(Reason.INVALID, String.valueOf(fault.getMessage()));
@@ -233,7 +217,9 @@ final class JobKeeper {
             nextAttempt(job);
         } else if (held != null && wanted != null) {
             hear(job, held, wanted);
-        } else if (pause != null && now().isBefore(pause.until()) && pause.premises().equals(premises(job))) {
+        } else if (pause != null
+                && now().isBefore(pause.until())
+                && pause.premises().equals(premises(job))) {
             phase = pause.phase();
             due = pause.until();
         } else if (wanted != null) {
@@ -250,7 +236,9 @@ final class JobKeeper {
         } else if (failure != null) {
             fail(job, Reason.WAITING, "Its query failed. " + failure.getMessage(), AFTER_FAULT);
         } else if (decided == null) {
-            phase = Phase.WAITING;
+            if (held.hasLostItsHome()) {
+                nextAttempt(job);
+            }
         } else if (decided.record().decision() instanceof Decision.Rejection no) {
             boolean passes = no.retryable() || no.reason().equals(Reasons.CANCELLED);
             String why = no.reason() + ": " + no.message();
@@ -274,7 +262,10 @@ final class JobKeeper {
     private List<Object> premises(Job job) {
         Map<String, String> annotations = new HashMap<>(job.getMetadata().getAnnotations());
         annotations.remove(Names.STATE);
-        return List.of(annotations, job.getMetadata().getGeneration(), around.topology().version());
+        return List.of(
+                annotations,
+                job.getMetadata().getGeneration(),
+                around.topology().version());
     }
 
     private void resume(Job job, Reservation admitted, JobQuery asked) {
@@ -357,9 +348,8 @@ final class JobKeeper {
         if (!admission.pod().covers(largest)) {
             stop(job, state.withLeastPod(largest), admission, "Its pods are larger than its template.");
         } else if (!ready.isEmpty()) {
-            reread();
-            Job latest = newest.get();
-            if (!gone && !Jobs.isOver(latest) && JobState.of(latest).equals(state)) {
+            Job latest = known.read();
+            if (!known.isGone() && !Jobs.isOver(latest) && JobState.of(latest).equals(state)) {
                 pods.start(ready, lease, wake);
             } else {
                 wake.run();
@@ -375,9 +365,9 @@ final class JobKeeper {
     private void drain(Job job, Admission admission) {
         if (release == null) {
             Claim held = keep(admission);
-            if (!gone && !Jobs.isOver(job) && !Jobs.isSuspended(job)) {
+            if (!known.isGone() && !Jobs.isOver(job) && !Jobs.isSuspended(job)) {
                 save(job, state);
-            } else if (new JobPods(around, job, admission).haveGone(gone || job.isMarkedForDeletion())) {
+            } else if (new JobPods(around, job, admission).haveGone(known.isGone() || job.isMarkedForDeletion())) {
                 release = held.end(Jobs.hasFinished(job));
                 var unused = release.thenRun(wake);
                 if (Jobs.hasMissedDeadline(job) && !Objects.equals(admission.deadlineS(), admission.ownDeadlineS())) {
@@ -386,7 +376,7 @@ final class JobKeeper {
             } else {
                 renewIfLost(held, admission);
             }
-        } else if (release.isDone() && gone) {
+        } else if (release.isDone() && known.isGone()) {
             state = state.next(job, now());
             wake.run();
         } else if (release.isDone()) {
@@ -426,16 +416,8 @@ final class JobKeeper {
     private void save(Job job, JobState next) {
         Job saved = around.api().save(job, next);
         state = next;
-        saw(saved);
+        known.saw(saved);
         wake.run();
-    }
-
-    private void reread() {
-        Job latest = around.api().latest(newest.get());
-        gone = latest == null;
-        if (latest != null) {
-            saw(latest);
-        }
     }
 
     private Timing timing(Job job) {

@@ -26,7 +26,8 @@ final class Kubeconfig {
         config.setRequestTimeout(TIMEOUT_MS);
         // A step that fails reads the Job again, which a retry would only delay.
         config.setRequestRetryBackoffLimit(0);
-        // The JDK's client fails every open call when a server ends an HTTP/2 connection, as API servers do to spread load.
+        // The JDK's client fails every open call when a server ends an HTTP/2 connection, as API servers do to spread
+        // load.
         config.setHttp2Disable(true);
         String user = config.getCurrentContext().getContext().getUser();
         for (NamedAuthInfo named : KubeConfigUtils.parseConfig(file.toFile()).getUsers()) {

@@ -107,7 +107,10 @@ class JobQueryTest {
     @Test
     void aJobThatCouldNotBeHeldToItsAdmissionIsRefused() {
         refused(other -> other.getSpec().setSuspend(false), "spec.suspend");
-        refused(other -> other.setStatus(new JobStatusBuilder().withStartTime("x").build()), "spec.suspend");
+        refused(
+                other -> other.setStatus(
+                        new JobStatusBuilder().withStartTime("x").build()),
+                "spec.suspend");
         refused(other -> other.getSpec().setParallelism(0), "spec.parallelism");
         refused(other -> other.getSpec().setParallelism(Integer.MAX_VALUE), "containers");
         refused(other -> other.getSpec().setManagedBy("example.com/other"), "spec.managedBy");
