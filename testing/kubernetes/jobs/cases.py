@@ -240,7 +240,7 @@ def a_job_whose_cell_is_lost_is_suspended_in_time_and_moves(bed: Bed) -> None:
     bed.completes(job)
 
 
-def leases_are_kept_while_the_api_server_is_away(bed: Bed) -> None:
+def the_leader_stays_while_the_api_server_is_away(bed: Bed) -> None:
     job = bed.create(manifest("unwatched", 8, FOREVER))
     run = bed.started(job)
     leader = bed.leading_copy()
@@ -253,6 +253,19 @@ def leases_are_kept_while_the_api_server_is_away(bed: Bed) -> None:
     bed.kubelets.finish(run)
     bed.completes(job)
     bed.completes(bed.create(manifest("after-the-outage")))
+
+
+def a_lease_outlasts_a_long_loss_of_the_api_server(bed: Bed) -> None:
+    """Nothing can stop the pod meanwhile. Afterwards the controller and the Job's deadline race, and either may win."""
+    job = bed.create(manifest("unstoppable", 8, FOREVER), 0, 1)
+    run = bed.started(job)
+    bed.plane.api_server.kill()
+    assert not until(lambda: not bed.get(f"/v1/queries/{run.query}")["may_run"], 70), "its lease ended"
+    bed.plane.start_api_server()
+    bed.completes(bed.create(manifest("after-the-long-outage")))
+    print(f"  The pod is {run.outcome}, and the Job has {bed.conditions(job)}.")
+    bed.delete(job)
+    bed.gone(job)
 
 
 def edits_that_no_policy_stops_keep_the_promises(bed: Bed) -> None:
@@ -362,6 +375,7 @@ ALL = (
     a_job_that_waits_in_a_lost_cell_asks_another,
     a_cancelled_query_is_queued_again,
     edits_that_no_policy_stops_keep_the_promises,
-    leases_are_kept_while_the_api_server_is_away,
+    the_leader_stays_while_the_api_server_is_away,
+    a_lease_outlasts_a_long_loss_of_the_api_server,
     a_job_whose_cell_is_lost_is_suspended_in_time_and_moves,
 )

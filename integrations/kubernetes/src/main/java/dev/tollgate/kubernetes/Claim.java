@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Claim {
     private static final long LONGEST_ELECTION_NS = 15_000_000_000L;
+    private static final long FIRST_ANSWER_NS = 1_000_000_000L;
 
     final int attempt;
 
@@ -23,6 +24,7 @@ final class Claim {
 
     private final TollgateClient client;
     private final Runnable onChange;
+    private final long madeNs = System.nanoTime();
     private @Nullable String id;
     private @Nullable CompletableFuture<Reservation> answer;
     private boolean ended;
@@ -68,6 +70,11 @@ final class Claim {
     @Nullable
     Throwable failure() {
         return failure;
+    }
+
+    /** Whether its first answer is probably on its way. */
+    boolean isFresh() {
+        return reservation == null && failure == null && System.nanoTime() - madeNs < FIRST_ANSWER_NS;
     }
 
     /** Whether the cluster has said that it holds nothing under this ID, as after a fence or a restore. */

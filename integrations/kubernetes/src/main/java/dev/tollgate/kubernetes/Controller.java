@@ -68,7 +68,7 @@ public final class Controller {
                 this::livePods,
                 new Events(kubernetes, metrics, date),
                 date);
-        election = new Election(kubernetes, settings.election());
+        election = new Election(kubernetes, settings.election(), metrics);
     }
 
     /**

@@ -3,6 +3,7 @@ package dev.tollgate.kubernetes;
 import io.fabric8.kubernetes.client.KubernetesClient;
 import io.fabric8.kubernetes.client.extended.leaderelection.LeaderCallbacks;
 import io.fabric8.kubernetes.client.extended.leaderelection.LeaderElectionConfigBuilder;
+import io.fabric8.kubernetes.client.extended.leaderelection.resourcelock.LeaderElectionRecord;
 import io.fabric8.kubernetes.client.extended.leaderelection.resourcelock.LeaseLock;
 import java.time.Duration;
 import java.util.UUID;
@@ -25,19 +26,20 @@ final class Election {
 
     private final KubernetesClient client;
     private final String lease;
+    private final Metrics metrics;
     private final String identity = System.getenv().getOrDefault("HOSTNAME", "tollgate") + "_" + UUID.randomUUID();
 
-    Election(KubernetesClient client, String lease) {
+    Election(KubernetesClient client, String lease, Metrics metrics) {
         this.client = client;
+        this.metrics = metrics;
         this.lease = lease;
     }
 
     void stand() {
-        int slash = lease.indexOf('/');
         var unused = client.leaderElector()
                 .withConfig(new LeaderElectionConfigBuilder()
                         .withName(lease)
-                        .withLock(new LeaseLock(lease.substring(0, slash), lease.substring(slash + 1), identity))
+                        .withLock(lock())
                         .withLeaseDuration(TERM)
                         .withRenewDeadline(RENEW_WITHIN)
                         .withRetryPeriod(RETRY)
@@ -48,6 +50,22 @@ final class Election {
                 .whenCompleteAsync(
                         (ended, fault) -> stand(),
                         CompletableFuture.delayedExecutor(RETRY.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    /** An idle controller makes no other call, so it is these that show a lost API server or a missing right. */
+    private LeaseLock lock() {
+        int slash = lease.indexOf('/');
+        return new LeaseLock(lease.substring(0, slash), lease.substring(slash + 1), identity) {
+            @Override
+            public synchronized LeaderElectionRecord get(KubernetesClient asked) {
+                try {
+                    return super.get(asked);
+                } catch (RuntimeException fault) {
+                    metrics.failed(fault);
+                    throw fault;
+                }
+            }
+        };
     }
 
     private void saw(String leader) {

@@ -301,7 +301,7 @@ final class JobKeeper {
         Instant since = Jobs.runningSince(job);
         if (why != null) {
             stop(job, state, admission, why);
-        } else if (since != null) {
+        } else if (since != null && !held.isFresh()) {
             double ranS = Duration.between(since, now()).toMillis() / 1e3;
             Long deadlineS = admission.deadlineS();
             if (deadlineS != null && !deadlineS.equals(job.getSpec().getActiveDeadlineSeconds())) {

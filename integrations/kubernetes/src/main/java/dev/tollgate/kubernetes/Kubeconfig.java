@@ -15,6 +15,7 @@ import java.nio.file.Path;
 /** Connects as one file says. Nothing comes from the environment, so the controller never acts on a cluster by accident. */
 final class Kubeconfig {
     private static final int TIMEOUT_MS = 10_000;
+    private static final int WATCH_AGAIN_MS = 200;
 
     private Kubeconfig() {}
 
@@ -26,6 +27,8 @@ final class Kubeconfig {
         config.setRequestTimeout(TIMEOUT_MS);
         // A step that fails reads the Job again, which a retry would only delay.
         config.setRequestRetryBackoffLimit(0);
+        // The pause doubles up to 32 times this.
+        config.setWatchReconnectInterval(WATCH_AGAIN_MS);
         // The JDK's client fails every open call when a server ends an HTTP/2 connection, as API servers do to spread
         // load.
         config.setHttp2Disable(true);

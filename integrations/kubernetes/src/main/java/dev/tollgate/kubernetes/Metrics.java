@@ -61,7 +61,7 @@ final class Metrics {
         long now = System.nanoTime();
         long last = loggedNs.get();
         if (now - last >= BETWEEN_LOGS_NS && loggedNs.compareAndSet(last, now)) {
-            LOG.warn("It will be tried again: {}", fault.toString());
+            LOG.warn("It will be tried again: {}", describe(fault));
             LOG.debug("Its cause:", fault);
         }
     }
@@ -74,6 +74,15 @@ final class Metrics {
             answer(exchange, watching ? 200 : 503, watching ? "ok\n" : "Jobs and pods have not been listed yet.\n");
         });
         server.start();
+    }
+
+    /** The library's own message often names only the call. */
+    private static String describe(Throwable fault) {
+        Throwable root = fault;
+        while (root.getCause() != null) {
+            root = root.getCause();
+        }
+        return root.equals(fault) ? fault.toString() : fault.getMessage() + " Its cause: " + root;
     }
 
     private static void answer(HttpExchange exchange, int status, String text) throws IOException {
