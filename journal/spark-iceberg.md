@@ -43,6 +43,23 @@ A write whose input is mostly at the table's site runs there whole. A `MERGE` do
 | Commit a merged schema in the optimizer | `mergeSchema` is refused. |
 | Send every bucket's files to `S3FileIO`'s one endpoint | Only `HadoopFileIO` is allowed, which has one for each bucket. |
 
+## Upkeep and spread tables
+
+A lake team could not compact, expire or tag with the extension on. And a change wrote all its files at the table's data path, so one `DELETE` could move a file's other rows to another continent (GR8).
+
+| for | option | outcome |
+| --- | --- | --- |
+| A change | Refuse it unless its rows are at the data path. | Kept only for `MERGE`, which must see every row to know which to insert, and whose inserts belong to no folder. |
+| | Run its query once for each folder, over that folder's files, and commit once. | Chosen. Each row of a `DELETE` or `UPDATE` comes from one file. Its writers get a copy of the table with another data path, through one more private field. |
+| Compaction | Let Iceberg's action run. | It reads through a catalog of its own, and packs two sites' files together. |
+| | An `UPDATE` that changes nothing. | It commits as an overwrite, which incremental readers take for new rows. |
+| | Iceberg's planner within each folder, a placed write for each, and Iceberg's commit. | Chosen. |
+| Expiry | Delete by a placed step at each site. | The commit must come first, and a refused admission would then leave files that nothing finds. |
+| | The cleaning in Iceberg's core. | By its source, it keeps a file until the snapshot that dropped it expires too. Deleted rows would outlive the procedure that users call to be rid of them. |
+| | Subtract what the remaining snapshots reach, on the driver. | Chosen. It holds the expired snapshots' file names in memory, and reads the manifests twice: for its checks, and after the commit. |
+
+Only the chosen options were built. A table whose `gc.enabled` is false shares its files with another, so nothing is written beside them.
+
 ## How it was checked
 
 `testing/spark/run iceberg` has plain Spark make each change to a twin table, and compares rows and commits. We planted three bugs, and its short form caught each:

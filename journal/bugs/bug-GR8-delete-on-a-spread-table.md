@@ -1,9 +1,11 @@
 # GR8. A DELETE on an Iceberg table at several sites moves its rows, or is refused
 
-Status: open
+Status: fixed
 
 A merge-on-read table had delete files at one site, and its `write.data.path` then moved to another. A `DELETE` was refused. Found by a tester that was a model.
 
-**Cause.** A write makes all its files at the table's present data path, wherever the rows that it changes are kept.
+**Cause.** A write made all its files at the table's present data path, wherever the rows that it changed were kept.
 
-**Why it is open.** No cure has been tried. A write should keep its rows where they are, or be refused before it starts. The project has no expected failure for it yet.
+**Fix.** A `DELETE` or `UPDATE` runs once for each folder that it changes, and [writes beside the old files](../spark-iceberg.md#upkeep-and-spread-tables). A `MERGE` that could move rows is refused.
+
+**Test.** `IcebergUpkeep`, in `testing/spark/run iceberg-short`, and two of `IcebergTest`'s refusals.

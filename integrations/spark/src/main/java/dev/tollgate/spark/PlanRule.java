@@ -1,5 +1,6 @@
 package dev.tollgate.spark;
 
+import dev.tollgate.spark.iceberg.CheckedCatalog;
 import dev.tollgate.spark.iceberg.IcebergScan;
 import dev.tollgate.spark.plan.AllowList;
 import dev.tollgate.spark.plan.Plans;
@@ -68,6 +69,10 @@ final class PlanRule extends Rule<SparkPlan> {
         Optional<Table> iceberg = AllowList.icebergTarget(command);
         if (iceberg.isPresent()) {
             return IcebergWrite.guarded(command, iceberg.get(), settings.folders());
+        }
+        if (AllowList.changesIcebergMetadata(command)) {
+            CheckedCatalog.checkCommand(command);
+            return command;
         }
         Destinations destinations = new Destinations(session, settings.folders());
         try {

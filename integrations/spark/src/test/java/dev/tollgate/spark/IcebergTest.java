@@ -65,6 +65,8 @@ class IcebergTest {
             settings.put("spark.tollgate.folder." + name + ".path", lake + "/" + name);
             settings.put("spark.tollgate.folder." + name + ".sites", "sin");
         }
+        settings.put("spark.sql.extensions", "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions");
+        settings.put("spark.sql.catalog.ice.jdbc.schema-version", "V1");
         spark = LocalSpark.withRules(lake, settings);
         spark.conf().set("spark.sql.catalog.ice.jdbc.init-catalog-tables", false); // Or it locks the other out.
         folders = Settings.of(spark.sparkContext().conf()).folders();
@@ -87,6 +89,12 @@ class IcebergTest {
         create("summed", "summed", "'a' = 'b'");
         create("copied", "copied", "'a' = 'b'");
         create("apart", "own", "'write.data.path' = '" + lake + "/secret/apart'");
+        create("twice", "own", "'write.data.path' = '" + lake + "/copied/twice'");
+        plain("TRUNCATE TABLE ice.db.twice");
+        create("spread", "far", "'write.merge.mode' = 'merge-on-read'");
+        moveData("spread", "own");
+        create("borrowed", "far", "'gc.enabled' = 'false', 'write.delete.mode' = 'merge-on-read'");
+        moveData("borrowed", "own");
         create("stray", "own", "'write.data.path' = '" + lake + "/unknown/stray'");
     }
 
@@ -201,8 +209,22 @@ class IcebergTest {
             SELECT upper_bounds FROM ice.db.apart.files                              | metadata tables
             SELECT * FROM ice.db.sharded.position_deletes                            | metadata tables
             SELECT * FROM ice.db.sharded.changes                                     | changelogs
-            CALL ice.system.expire_snapshots('db.sharded', TIMESTAMP '2999-01-01')   | The procedure
-            EXECUTE IMMEDIATE 'CALL ice.system.rewrite_manifests(1)'                 | The procedure
+            CALL ice.system.remove_orphan_files('db.sharded')                        | without Tollgate's extension
+            EXECUTE IMMEDIATE 'CALL ice.system.rewrite_manifests(1)'                 | Commits merge
+            CALL ice.system.expire_snapshots('db.secret', TIMESTAMP '2999-01-01')    | The manifests of
+            CALL ice.system.expire_snapshots('db.apart', TIMESTAMP '2999-01-01')     | The manifests of
+            CALL ice.system.expire_snapshots('db.copied', TIMESTAMP '2999-01-01')    | that one site keeps
+            CALL ice.system.expire_snapshots('db.twice', TIMESTAMP '2999-01-01')     | that one site keeps
+            CALL ice.system.ancestors_of('db.secret')                                | The manifests of
+            CALL ice.system.fast_forward('db.copied', 'next', 'main')                | that one site keeps
+            CALL ice.system.rewrite_data_files('db.apart')                           | The manifests of
+            CALL ice.system.rewrite_data_files('db.sharded', 'sort', 'id')           | WRITE ORDERED BY
+            CALL ice.system.rewrite_data_files('db.orc', options => map('a', 'b'))   | the option a
+            ALTER TABLE ice.db.copied CREATE TAG kept                                | that one site keeps
+            ALTER TABLE ice.db.secret CREATE BRANCH next                             | The manifests of
+            CREATE VIEW ice.db.seen AS SELECT 1                                      | without Tollgate's extension
+            DELETE FROM ice.db.borrowed WHERE id = 5                                 | another table's
+            MERGE INTO ice.db.spread t USING (SELECT 1 AS id) s ON t.id = s.id WHEN MATCHED THEN UPDATE SET name = 'b' | could move rows from [sin] to [fra]
             DROP TABLE ice.db.sharded PURGE                                          | PURGE
             INSERT INTO ice.db.copied SELECT * FROM ice.db.avro                      | that one site keeps
             TRUNCATE TABLE ice.db.copied                                             | that one site keeps
@@ -221,6 +243,56 @@ class IcebergTest {
         refused(() -> spark.sql(sql.replace("@", lake.toString())).collectAsList(), why);
         assertThat(files()).isEqualTo(files);
         assertThat(plain("SHOW TABLES IN ice.db")).isEqualTo(tables);
+    }
+
+    /** The files that plain Spark leaves have other names, so those of each directory are counted. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void upkeepGivesPlainSparksAnswersAndLeavesItsFiles(int format) throws IOException {
+        List<String> upkeep = List.of(
+                "ALTER TABLE ice.db.@ CREATE TAG first",
+                "INSERT OVERWRITE ice.db.@ SELECT * FROM ice.db.avro",
+                "DELETE FROM ice.db.@ WHERE id % 2 = 0",
+                "ALTER TABLE ice.db.@ CREATE BRANCH before",
+                "ALTER TABLE ice.db.@ SET TBLPROPERTIES ('write.data.path' = '" + lake + "/own/@/data')",
+                "INSERT OVERWRITE ice.db.@ SELECT * FROM ice.db.orc WHERE id < 7",
+                "CALL ice.system.expire_snapshots('db.@', TIMESTAMP '2999-01-01')",
+                "ALTER TABLE ice.db.@ DROP TAG first",
+                "CALL ice.system.expire_snapshots('db.@', TIMESTAMP '2999-01-01', retain_last => 2)",
+                "ALTER TABLE ice.db.@ DROP BRANCH before",
+                "CALL ice.system.expire_snapshots(table => 'db.@', older_than => TIMESTAMP '2999-01-01')",
+                "CALL ice.system.expire_snapshots('db.@')",
+                "ALTER TABLE ice.db.@ ADD PARTITION FIELD bucket(2, id)",
+                "ALTER TABLE ice.db.@ WRITE ORDERED BY name",
+                "SHOW VIEWS IN ice.db");
+        String kept = "kept" + format;
+        String twin = "twin" + format;
+        Stream.of(kept, twin)
+                .forEach(table ->
+                        create(table, "far", "'write.delete.mode' = 'merge-on-read', 'format-version' = " + format));
+        long before = fileCounts(kept).get(0);
+
+        for (String sql : upkeep) {
+            String own = sql.replace("@", kept);
+            List<Row> answer = sql.matches("(INSERT|DELETE).*")
+                    ? plain(own)
+                    : spark.sql(own).collectAsList();
+            assertThat(answer).as(sql).isEqualTo(plain(sql.replace("@", twin)));
+            assertThat(fileCounts(kept)).as(sql).isEqualTo(fileCounts(twin));
+        }
+        assertThat(List.of(before, fileCounts(kept).get(0))).containsExactly(1L, 0L);
+        assertThat(plain("SELECT id FROM ice.db." + kept)).hasSize(7);
+    }
+
+    @Test
+    void aTableIsRolledBackAndItsAncestorsAreListed() {
+        create("undone", "far", "'a' = 'b'");
+        plain("TRUNCATE TABLE ice.db.undone");
+        List<Row> line = spark.sql("CALL ice.system.ancestors_of('db.undone')").collectAsList();
+        spark.sql("CALL ice.system.rollback_to_snapshot('db.undone', "
+                + line.get(1).getLong(0) + ")");
+
+        assertThat(plain("SELECT id FROM ice.db.undone")).hasSize(100);
     }
 
     @Test
@@ -333,6 +405,17 @@ class IcebergTest {
                     .sorted()
                     .toList();
         }
+    }
+
+    private static List<Long> fileCounts(String table) throws IOException {
+        List<Path> all = files();
+        return Stream.of("far/@/data", "own/@/data", "far/@/metadata")
+                .map(directory -> lake.resolve(directory.replace("@", table)))
+                .map(directory -> all.stream()
+                        .filter(file -> directory.equals(file.getParent())
+                                && !file.toString().endsWith(".crc"))
+                        .count())
+                .toList();
     }
 
     private static void refused(ThrowingCallable statement, String why) {

@@ -17,7 +17,7 @@ record IcebergChanges(IcebergTrial trial) {
     static final String UPDATE = "UPDATE $table SET price = price + 2 WHERE status = 'P' OR id = 32";
     static final String DELETE = "DELETE FROM $table WHERE customer %% 100 = %d";
 
-    private static final String ROWS =
+    static final String ROWS =
             "SELECT o_orderkey AS id, o_custkey AS customer, o_orderstatus AS status, o_totalprice AS price FROM orders WHERE o_orderkey % 8 = 0";
     private static final String CONTENTS = "SELECT count(*), sum(hash(*)) FROM $table";
 
@@ -25,7 +25,7 @@ record IcebergChanges(IcebergTrial trial) {
     private static final String COMMITS =
             "SELECT operation, summary['added-records'], summary['deleted-records'] FROM $table.snapshots ORDER BY committed_at";
 
-    private static final String MERGE_ON_READ =
+    static final String MERGE_ON_READ =
             "'write.delete.mode' = 'merge-on-read', 'write.update.mode' = 'merge-on-read', 'write.merge.mode' = 'merge-on-read'";
 
     void run(boolean shortForm) throws Exception {
@@ -53,7 +53,7 @@ record IcebergChanges(IcebergTrial trial) {
                 "keep new files at sin",
                 "ALTER TABLE $table SET TBLPROPERTIES ('write.data.path' = '" + location("sin", IcebergTrial.OPEN)
                         + "')");
-        change("marked", "delete iad's rows by files at sin", DELETE.formatted(3));
+        change("marked", "delete iad's rows", DELETE.formatted(3));
         trial.compare(
                 "a sample, which needs plain Spark's partitions",
                 "SELECT count(*), sum(hash(*)) FROM lake.placed.marked TABLESAMPLE (10 PERCENT) REPEATABLE (1)");
@@ -89,11 +89,11 @@ record IcebergChanges(IcebergTrial trial) {
         return sql.replace("$table", (table.equals("marked") ? "rest" : "lake") + ".placed." + table);
     }
 
-    private static String plain(String table, String sql) {
+    static String plain(String table, String sql) {
         return sql.replace("$table", "lake.plain." + table);
     }
 
-    private static String location(String site, String prefix) {
+    static String location(String site, String prefix) {
         return Stores.path(site, prefix) + "/$table";
     }
 

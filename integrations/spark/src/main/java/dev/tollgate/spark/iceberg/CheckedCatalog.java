@@ -22,9 +22,9 @@ import org.apache.spark.sql.connector.catalog.StagedTable;
 import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.connector.catalog.TableCatalog;
 import org.apache.spark.sql.connector.catalog.TableChange;
-import org.apache.spark.sql.connector.catalog.procedures.BoundProcedure;
 import org.apache.spark.sql.connector.catalog.procedures.UnboundProcedure;
 import org.apache.spark.sql.connector.expressions.Transform;
+import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.types.StructType;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 
@@ -40,15 +40,9 @@ public final class CheckedCatalog extends SparkCatalog {
     private static final Set<String> METADATA_PATHS =
             Set.of(TableCatalog.PROP_LOCATION, TableProperties.WRITE_METADATA_LOCATION);
 
-    /** Spark would hide the words of a refusal to load it. */
-    private record RefusedProcedure(String name, String description) implements UnboundProcedure {
-        @Override
-        public BoundProcedure bind(StructType arguments) {
-            throw commitsFirst("The procedure " + name);
-        }
-    }
+    static final String RUN_IT_PLAIN = "Run it from an application without Tollgate's extension, at the table's site.";
 
-    private final Folders folders = Settings.of(SparkEnv.get().conf()).folders();
+    final Folders folders = Settings.of(SparkEnv.get().conf()).folders();
 
     @Override
     protected Catalog buildIcebergCatalog(String name, CaseInsensitiveStringMap options) {
@@ -70,12 +64,14 @@ public final class CheckedCatalog extends SparkCatalog {
 
     @Override
     public UnboundProcedure loadProcedure(Identifier name) {
-        return new RefusedProcedure(name.toString(), "Tollgate refuses it.");
+        return Procedures.inPlaceOf(super.loadProcedure(name), name.name(), this);
     }
 
     @Override
     public boolean purgeTable(Identifier name) {
-        throw commitsFirst("DROP TABLE with PURGE");
+        throw new PlacementException(
+                "DROP TABLE with PURGE drops its table before it starts its jobs, and a refusal of"
+                        + " those could not undo that. To delete the rows, TRUNCATE the table and call expire_snapshots first.");
     }
 
     @Override
@@ -138,6 +134,14 @@ public final class CheckedCatalog extends SparkCatalog {
         return super.alterTable(name, changes);
     }
 
+    /** For one of Iceberg's own commands, which commits to the table's metadata past this class. */
+    public static void checkCommand(SparkPlan command) {
+        if (!(command.productElement(0) instanceof CheckedCatalog catalog)) {
+            throw new PlacementException(command.nodeName() + " works only on an Iceberg table. Name one.");
+        }
+        catalog.changeable(Failable.get(() -> catalog.loadTable((Identifier) command.productElement(1))));
+    }
+
     private Table opened(Table table) {
         IcebergTable.of(table, folders).checkOpening();
         return table;
@@ -146,11 +150,5 @@ public final class CheckedCatalog extends SparkCatalog {
     private <T extends Table> T changeable(T table) {
         IcebergTable.of(table, folders).checkCommit(Residency.ANYWHERE);
         return table;
-    }
-
-    private static PlacementException commitsFirst(String what) {
-        return new PlacementException(
-                what + " changes its table before it starts its jobs, and a refusal of those could not undo that."
-                        + " Run it from an application without Tollgate's extension, at the table's site.");
     }
 }

@@ -30,7 +30,8 @@ public final class EarlyChecks {
         IcebergTable.of(source.table(), folders).checkOpening();
         MetadataTables.check(source.table());
         for (String option : REFUSED_OPTIONS) {
-            if (source.options().containsKey(option)) {
+            if (source.options().containsKey(option)
+                    && !Compaction.isUnderWay(source.options().get(option))) {
                 throw new PlacementException(
                         "Tollgate cannot place a scan that has the option " + option + ". Leave it out.");
             }
@@ -52,8 +53,9 @@ public final class EarlyChecks {
                     "A write with mergeSchema would change its table before Tollgate has admitted the query,"
                             + " and a refusal could not undo that. Add the columns with ALTER TABLE.");
         }
-        if (write.rewrittenFileSetId() != null) {
-            throw new PlacementException("Tollgate cannot place Iceberg's compaction, which commits by itself.");
+        if (write.rewrittenFileSetId() != null && !Compaction.isUnderWay(write.rewrittenFileSetId())) {
+            throw new PlacementException(
+                    "Tollgate cannot place Iceberg's own actions, which commit by themselves. Call rewrite_data_files.");
         }
     }
 

@@ -7,11 +7,14 @@ import dev.tollgate.spark.plan.Scala;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.MethodUtils;
+import org.apache.iceberg.BaseScanTaskGroup;
 import org.apache.iceberg.BatchScan;
-import org.apache.iceberg.FileContent;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ScanTaskGroup;
 import org.apache.iceberg.Schema;
@@ -21,6 +24,7 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.spark.sql.catalyst.plans.physical.UnknownPartitioning;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.read.Scan;
+import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
@@ -38,47 +42,65 @@ public final class IcebergScan {
 
     /** The files are fixed here, so every stage and every retry reads the same snapshot. */
     public static SparkPlan putIn(SparkPlan plan, Folders folders) {
+        return putIn(plan, folders, task -> true);
+    }
+
+    /** A scan of the rows that the statement changes reads only those files. */
+    public static SparkPlan putIn(SparkPlan plan, Folders folders, List<FileScanTask> changed) {
+        Set<String> files = changed.stream().map(task -> task.file().location()).collect(Collectors.toSet());
+        return putIn(plan, folders, task -> files.contains(task.file().location()));
+    }
+
+    /** Whether it reads rows that its statement deletes, or writes again. */
+    public static boolean readsChangedRows(BatchScanExec step) {
+        return step.table() instanceof RowLevelOperationTable || isOfACompaction(step.scan());
+    }
+
+    public static List<FileScanTask> tasksOf(BatchScanExec step) {
+        return groupsOf(step.scan()).stream()
+                .flatMap(group -> group.tasks().stream())
+                .toList();
+    }
+
+    private static SparkPlan putIn(SparkPlan plan, Folders folders, Predicate<FileScanTask> isChanged) {
         return plan instanceof BatchScanExec scan
-                ? asFileScan(scan, folders)
-                : Plans.mapChildren(plan, child -> putIn(child, folders));
+                ? asFileScan(scan, folders, readsChangedRows(scan) ? isChanged : task -> true)
+                : Plans.mapChildren(plan, child -> putIn(child, folders, isChanged));
     }
 
-    /** Merge-on-read takes a data file's earlier deletes into its new ones, and its writer opens them with no relay. */
-    public static void checkDeletesAreAt(String site, BatchScanExec step, Folders folders) {
-        IcebergTable table = IcebergTable.of(step.table(), folders);
-        IcebergScan.<FileScanTask>askList(step.scan(), "tasks").stream()
-                .flatMap(task -> task.deletes().stream())
-                .filter(file -> file.content() == FileContent.POSITION_DELETES)
-                .filter(file -> folders.enclosing(table.path(file.location()))
-                        .filter(folder -> folder.sites().contains(site))
-                        .isEmpty())
-                .findAny()
-                .ifPresent(file -> {
-                    throw new PlacementException(
-                            "The table's files are written at " + site + ", where Iceberg would open " + file.location()
-                                    + " past the relays. Set write.data.path to a folder at that file's site, or use copy-on-write.");
-                });
+    private static boolean isOfACompaction(Scan scan) {
+        return scan.getClass().getName().equals("org.apache.iceberg.spark.source.SparkStagedScan");
     }
 
-    private static SparkPlan asFileScan(BatchScanExec step, Folders folders) {
+    private static List<ScanTaskGroup<FileScanTask>> groupsOf(Scan scan) {
+        return askList(scan, "taskGroups");
+    }
+
+    private static SparkPlan asFileScan(BatchScanExec step, Folders folders, Predicate<FileScanTask> isRead) {
         IcebergTable table = IcebergTable.of(step.table(), folders);
         if (MetadataTables.has(step.table())) {
             return MetadataTables.readOnDriver(step);
         }
         Scan scan = step.scan();
-        Object planner = ask(scan, "scan");
+        Object planner = isOfACompaction(scan) ? null : ask(scan, "scan");
         if ((planner != null && !(planner instanceof BatchScan))
                 || !(step.outputPartitioning() instanceof UnknownPartitioning)) {
             throw new PlacementException("Tollgate places only a scan of one whole snapshot of "
                     + step.table().name() + ".");
         }
-        Snapshot snapshot = planner instanceof BatchScan batch ? batch.snapshot() : null;
+        Snapshot snapshot = planner instanceof BatchScan batch
+                ? batch.snapshot()
+                : isOfACompaction(scan) ? table.metadata.currentSnapshot() : null;
         table.checkScan(snapshot);
 
         Schema columns = (Schema) ask(scan, "expectedSchema");
         Expression filter = IcebergScan.<Expression>askList(scan, "filterExpressions").stream()
                 .reduce(Expressions.alwaysTrue(), Expressions::and);
-        List<ScanTaskGroup<FileScanTask>> tasks = askList(scan, "taskGroups");
+        List<ScanTaskGroup<FileScanTask>> tasks = groupsOf(scan).stream()
+                .map(group -> group.tasks().stream().filter(isRead).toList())
+                .filter(read -> !read.isEmpty())
+                .<ScanTaskGroup<FileScanTask>>map(BaseScanTaskGroup::new)
+                .toList();
         var format = new IcebergFormat(
                 step.table().name(),
                 table.metadata,

@@ -1,13 +1,18 @@
 package dev.tollgate.spark.iceberg;
 
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Residency;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.iceberg.BaseMetadataTable;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.HasTableOperations;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotRef;
@@ -31,8 +36,8 @@ public final class IcebergTable {
 
     final TableMetadata metadata;
     final HadoopFileIO io;
+    final Folders folders;
     private final String name;
-    private final Folders folders;
 
     private IcebergTable(String name, TableMetadata metadata, HadoopFileIO io, Folders folders) {
         this.name = name;
@@ -73,15 +78,34 @@ public final class IcebergTable {
         return metadata.specs().stream().anyMatch(spec -> spec.isPartitioned());
     }
 
-    /** That at which new data files and delete files are kept. */
-    public String dataSite() {
-        return folders.onlySite(dataPath());
+    Folder folderOf(ContentFile<?> file) {
+        return folders.of(path(file.location()));
     }
 
-    /** Refuses to add files of those rows, unless both they and their manifests keep their residency. */
-    public void checkWrite(Residency rows) {
-        folders.checkKept(dataPath(), rows);
-        checkCommit(rows.and(folders.residencyUnder(dataPath())));
+    /** Refuses to add files of those rows there, unless both they and their manifests keep their residency. */
+    void checkWrite(Path place, Residency rows) {
+        folders.checkKept(place, rows);
+        checkCommit(rows.and(folders.residencyUnder(place)));
+    }
+
+    /** For a commit that may bring back the files of any snapshot. */
+    void checkCommitOfAnySnapshot() {
+        checkOpening();
+        checkCommit(residencyOfAllSnapshots());
+    }
+
+    /** It opens the manifests of every snapshot, and writes none. */
+    void checkExpiry() {
+        checkCommit(Residency.ANYWHERE);
+        checkReachesDriver(residencyOfAllSnapshots());
+    }
+
+    /** Refuses files that the driver would miss, or of which a copy would stay at another site. */
+    void checkDeleting(Collection<String> locations) {
+        Map<Path, Path> byDirectory = new HashMap<>();
+        locations.stream().map(this::path).forEach(file -> byDirectory.putIfAbsent(file.getParent(), file));
+        byDirectory.values().forEach(folders::onlySite);
+        folders.checkVisible(byDirectory.values().stream(), io.conf());
     }
 
     /** A commit may copy the entries of any file that the table has into a new manifest, beside those of the added rows. */
@@ -120,6 +144,10 @@ public final class IcebergTable {
     Path path(String location) {
         Path path = new Path(location);
         return path.toUri().getScheme() == null ? Plans.qualified(path, io.conf()) : path;
+    }
+
+    private Residency residencyOfAllSnapshots() {
+        return Residency.all(metadata.snapshots().stream().map(this::residencyOf));
     }
 
     private Residency residencyOf(@Nullable Snapshot snapshot) {

@@ -55,6 +55,18 @@ final class Manifests {
                         .orElse(Map.of()));
     }
 
+    /** Gives the summary of its live files. */
+    static <T> T read(ManifestFile manifest, IcebergTable table, Function<Stream<ContentFile<?>>, T> summary) {
+        try (ManifestReader<?> files = manifest.content() == ManifestContent.DATA
+                ? ManifestFiles.read(manifest, table.io, table.metadata.specsById())
+                : ManifestFiles.readDeleteManifest(manifest, table.io, table.metadata.specsById())) {
+            return summary.apply(
+                    StreamSupport.stream(files.spliterator(), false).map(file -> file));
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+
     /** No lock is held during the read, or a store that is down would hold up the statements of other tables. */
     private static <T> T learn(
             Map<String, T> known,
@@ -63,14 +75,7 @@ final class Manifests {
             Function<Stream<ContentFile<?>>, T> summary) {
         T learned = known.get(manifest.path());
         if (learned == null) {
-            try (ManifestReader<?> files = manifest.content() == ManifestContent.DATA
-                    ? ManifestFiles.read(manifest, table.io, table.metadata.specsById())
-                    : ManifestFiles.readDeleteManifest(manifest, table.io, table.metadata.specsById())) {
-                learned = summary.apply(
-                        StreamSupport.stream(files.spliterator(), false).map(file -> file));
-            } catch (IOException fault) {
-                throw new UncheckedIOException(fault);
-            }
+            learned = read(manifest, table, summary);
             known.put(manifest.path(), learned);
         }
         return learned;

@@ -110,7 +110,8 @@ public final class AllowList {
                             DescribeNamespaceExec DescribeTableExec DropIndexExec DropNamespaceExec DropTableExec
                             OverwriteByExpressionExecV1 RefreshTableExec RenameTableExec ReplaceTableAsSelectExec
                             ReplaceTableExec SetCatalogAndNamespaceExec ShowColumnsExec ShowCreateTableExec ShowFunctionsExec
-                            ShowNamespacesExec ShowTablePropertiesExec ShowTablesExec ShowTablesExtendedExec UncacheTableExec
+                            ShowNamespacesExec ShowTablePropertiesExec ShowTablesExec ShowTablesExtendedExec
+                            ShowV2ViewsExec UncacheTableExec
                             """))
             .flatMap(names -> names)
             .collect(Collectors.toSet());
@@ -120,6 +121,14 @@ public final class AllowList {
             named("datasources.v2", """
             AppendDataExec DeleteFromTableExec OverwriteByExpressionExec OverwritePartitionsDynamicExec ReplaceDataExec
             TruncateTableExec WriteDeltaExec
+            """).collect(Collectors.toSet());
+
+    /** Iceberg's own, which change only a table's {@code metadata.json}. Each begins with a catalog and a table's name. */
+    private static final Set<String> ICEBERG_COMMANDS =
+            named("datasources.v2", """
+            AddPartitionFieldExec CreateOrReplaceBranchExec CreateOrReplaceTagExec DropBranchExec DropIdentifierFieldsExec
+            DropPartitionFieldExec DropTagExec ReplacePartitionFieldExec SetIdentifierFieldsExec
+            SetWriteDistributionAndOrderingExec
             """).collect(Collectors.toSet());
 
     private AllowList() {}
@@ -186,6 +195,10 @@ public final class AllowList {
         return target instanceof Table table && isIcebergs(table) ? Optional.of(table) : Optional.empty();
     }
 
+    public static boolean changesIcebergMetadata(SparkPlan command) {
+        return ICEBERG_COMMANDS.contains(command.getClass().getName());
+    }
+
     /** Whether it is a command of that catalog's, which checks what it is asked to do. */
     public static boolean goesToIcebergCatalog(SparkPlan command) {
         return command.productIterator()
@@ -197,7 +210,8 @@ public final class AllowList {
         if (!known.contains(part.getClass().getName()) && !isDeltas(part)) {
             throw new PlacementException(
                     "Tollgate cannot tell what " + part.getClass().getName()
-                            + " reads or changes. It supports tables of files and Delta's, and appends to JDBC and Kafka.");
+                            + " reads or changes. It supports tables of files, Delta's and Iceberg's, and appends to JDBC and Kafka."
+                            + " Run anything else from an application without Tollgate's extension.");
         }
     }
 

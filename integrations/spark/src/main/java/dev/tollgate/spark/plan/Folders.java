@@ -35,7 +35,7 @@ public record Folders(List<Folder> all, String home) {
     }
 
     /** The one with the longest path. */
-    Folder of(Path file) {
+    public Folder of(Path file) {
         return enclosing(file).orElseThrow(() -> unknown(file));
     }
 
@@ -112,8 +112,9 @@ public record Folders(List<Folder> all, String home) {
                 .distinct()
                 .toList();
         if (sites.size() > 1) {
-            throw new PlacementException(
-                    path + " is kept at " + sites + ", and Tollgate adds files only to a path that one site keeps.");
+            throw new PlacementException(path + " is kept at " + sites
+                    + ", and Tollgate changes files only under a path that one site keeps."
+                    + " Keep the table in a folder with no copies.");
         }
         return sites.get(0);
     }

@@ -2,6 +2,7 @@ package dev.tollgate.spark.shadow;
 
 import dev.tollgate.spark.iceberg.IcebergScan;
 import dev.tollgate.spark.iceberg.IcebergTable;
+import dev.tollgate.spark.iceberg.NewFiles;
 import dev.tollgate.spark.plan.AllowList;
 import dev.tollgate.spark.plan.Cutter;
 import dev.tollgate.spark.plan.Folders;
@@ -121,9 +122,9 @@ final class Rehearsal {
 
     private void cutWrite(IcebergTable table, SparkPlan command) {
         table.checkCommit(Residency.ANYWHERE);
+        NewFiles files = new NewFiles(table, null, List.of());
         Plans.children(command)
-                .forEach(query ->
-                        table.checkWrite(cut(new WriteExec(new UnrunWriter(table.dataSite()), query.clone()))));
+                .forEach(query -> files.check(cut(new WriteExec(new UnrunWriter(files.site()), query.clone()))));
     }
 
     private void checkWrite(SparkPlan command, Residency rows) {

@@ -3,6 +3,7 @@ package dev.tollgate.spark.write;
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.iceberg.IcebergScan;
 import dev.tollgate.spark.iceberg.IcebergTable;
+import dev.tollgate.spark.iceberg.NewFiles;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Residency;
@@ -12,6 +13,7 @@ import dev.tollgate.spark.run.PlacedExec;
 import dev.tollgate.spark.run.Statement;
 import java.io.IOException;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -19,8 +21,10 @@ import java.util.List;
 import java.util.Set;
 import org.apache.commons.lang3.SerializationUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.spark.TaskContext;
+import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.RDD;
 import org.apache.spark.sql.catalyst.InternalRow;
 import org.apache.spark.sql.catalyst.expressions.DynamicPruningExpression;
@@ -34,6 +38,7 @@ import org.apache.spark.sql.connector.read.SupportsRuntimeFiltering;
 import org.apache.spark.sql.connector.write.BatchWrite;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
 import org.apache.spark.sql.connector.write.PhysicalWriteInfoImpl;
+import org.apache.spark.sql.connector.write.RowLevelOperation;
 import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.execution.InSubqueryExec;
@@ -50,7 +55,7 @@ import scala.collection.immutable.Map$;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
- * An INSERT, DELETE, UPDATE or MERGE of an Iceberg table. Its files are written by a step of the statement, under that step's
+ * An INSERT, DELETE, UPDATE or MERGE of an Iceberg table. Its files are written by steps of the statement, under its
  * lease. The driver commits once, after the last stage, so whatever stops the statement before then leaves the table as it was.
  */
 public record IcebergWrite(Table table, Folders folders) implements GuardedExec.Guard {
@@ -73,6 +78,8 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
         }
     }
 
+    private record WriteStep(NewFiles place, WriteExec plan) {}
+
     /** A command that only drops whole files from the table runs no task. */
     public static SparkPlan guarded(SparkPlan command, Table table, Folders folders) {
         IcebergTable.of(table, folders).checkCommit(Residency.ANYWHERE);
@@ -86,49 +93,85 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
         var write = (V2ExistingTableWriteExec) command;
         PlacedExec query = (PlacedExec) write.query();
         IcebergTable target = IcebergTable.of(table, folders);
-        String site = target.dataSite();
-        target.checkWrite(Residency.ANYWHERE);
-        if (command instanceof WriteDeltaExec) {
-            changedScans(query.plan()).forEach(scan -> IcebergScan.checkDeletesAreAt(site, scan, folders));
-        }
         BatchWrite batch = write.write().toBatch();
-        // Iceberg makes no use of the number of partitions, which is not known yet.
-        DataWriterFactory factory = batch.createBatchWriterFactory(new PhysicalWriteInfoImpl(1));
-        if (!IcebergTable.of(table, folders).dataPath().equals(target.dataPath())) {
-            throw new PlacementException(
-                    "The place of " + table.name() + "'s new files has just changed. Run the statement again.");
-        }
-        // As adaptive execution would join small partitions. Iceberg's other writers rely on the order within each.
-        boolean joins = !target.isPartitioned()
-                && !(command instanceof WriteDeltaExec)
-                && (query.outputOrdering().isEmpty() || query.outputPartitioning() instanceof RangePartitioning);
-        WriterCommitMessage[] written;
+        List<WriterCommitMessage> written = new ArrayList<>();
         try (Statement statement = query.statement()) {
             changedScans(query.plan()).forEach(scan -> skipUnchangedFiles(scan, statement));
-            var step = new WriteExec(
-                    new Files(site, joins, write.writingTask(), factory), IcebergScan.putIn(query.plan(), folders));
-            written = statement.run(step, target::checkWrite).rows().stream()
-                    .map(row -> SerializationUtils.<WriterCommitMessage>deserialize(row.getBinary(0)))
-                    .toArray(WriterCommitMessage[]::new);
+            List<WriteStep> steps = places(query.plan(), target).stream()
+                    .map(place -> step(write, batch, place))
+                    .toList();
+            if (!IcebergTable.of(table, folders).dataPath().equals(target.dataPath())) {
+                throw new PlacementException(
+                        "The place of " + table.name() + "'s new files has just changed. Run the statement again.");
+            }
+            for (WriteStep step : steps) {
+                statement
+                        .run(step.plan, step.place::check)
+                        .rows()
+                        .forEach(row -> written.add(SerializationUtils.deserialize(row.getBinary(0))));
+            }
         } catch (Exception fault) {
             throw explained(fault);
         }
-        commit(batch, written);
+        commit(batch, written.toArray(WriterCommitMessage[]::new));
         write.refreshCache().apply();
         return new InternalRow[0];
     }
 
+    /** A row that a merge inserts belongs to no folder, and it must see all the table's rows to know which those are. */
+    private List<NewFiles> places(SparkPlan query, IcebergTable target) {
+        List<FileScanTask> changed = changedScans(query).stream()
+                .flatMap(scan -> IcebergScan.tasksOf(scan).stream())
+                .toList();
+        return table instanceof RowLevelOperationTable rows
+                        && rows.operation().command() == RowLevelOperation.Command.MERGE
+                ? NewFiles.atDataPath(changed, target, "a MERGE writes all its rows at the table's data path.")
+                : NewFiles.beside(changed, target);
+    }
+
+    private WriteStep step(V2ExistingTableWriteExec write, BatchWrite batch, NewFiles place) {
+        place.check();
+        if (write instanceof WriteDeltaExec) {
+            place.checkEarlierDeletes();
+        }
+        PlacedExec query = (PlacedExec) write.query();
+        // Iceberg makes no use of the number of partitions, which is not known yet.
+        DataWriterFactory factory = place.aim(
+                batch.createBatchWriterFactory(new PhysicalWriteInfoImpl(1)),
+                new JavaSparkContext(query.sparkContext()));
+        // As adaptive execution would join small partitions. Iceberg's other writers rely on the order within each.
+        boolean joins = !place.table().isPartitioned()
+                && !(write instanceof WriteDeltaExec)
+                && (query.outputOrdering().isEmpty() || query.outputPartitioning() instanceof RangePartitioning);
+        return new WriteStep(
+                place,
+                new WriteExec(
+                        new Files(place.site(), joins, write.writingTask(), factory),
+                        IcebergScan.putIn(query.plan(), folders, place.old())));
+    }
+
     void commit(BatchWrite batch, WriterCommitMessage[] written) {
+        commit(table, () -> {
+            try {
+                batch.commit(written);
+            } catch (RuntimeException fault) {
+                batch.abort(written); // It deletes the files only if it knows that the commit was not made.
+                throw fault;
+            }
+        });
+    }
+
+    /** Its failure says whether the commit may have been made. */
+    public static void commit(Table table, Runnable commit) {
         try {
-            batch.commit(written);
+            commit.run();
         } catch (RuntimeException fault) {
-            batch.abort(written); // It deletes the files only if it knows that the commit was not made.
-            throw fault instanceof CleanableFailure ? fault : unknownCommit(fault);
+            throw fault instanceof CleanableFailure ? fault : unknownCommit(table, fault);
         }
     }
 
     /** The JDBC catalog reports a connection that broke after its commit as a plain failure. */
-    private PlacementException unknownCommit(RuntimeException fault) {
+    private static PlacementException unknownCommit(Table table, RuntimeException fault) {
         return new PlacementException(
                 "The commit to " + table.name() + " may or may not have been made. Look at the table's snapshots before"
                         + " you run the statement again, or it could add its rows twice. " + fault.getMessage(),
@@ -149,7 +192,7 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
         Set<Scan> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         return Plans.nodes(query)
                 .filter(step -> step instanceof BatchScanExec scan
-                        && scan.table() instanceof RowLevelOperationTable
+                        && IcebergScan.readsChangedRows(scan)
                         && seen.add(scan.scan()))
                 .map(BatchScanExec.class::cast)
                 .toList();

@@ -1,0 +1,110 @@
+package dev.tollgate.sparktrial;
+
+import java.util.List;
+import java.util.Map;
+
+/** Changes, compacts and expires tables whose rows are at two sites, while their data path is at a third. No row may move. */
+record IcebergUpkeep(IcebergTrial trial, IcebergChanges changes) {
+    private static final List<String> SITES = List.of("iad", "sin");
+
+    /** A row's site follows from its ID. */
+    private static final String STRAYS =
+            "SELECT count(*) FROM $table WHERE NOT contains(_file, if(id %% 64 = 0, '%s', '%s'))"
+                    .formatted(Stores.path(SITES.get(0), ""), Stores.path(SITES.get(1), ""));
+
+    private static final String COMPACT =
+            "CALL lake.system.rewrite_data_files('$table', options => map('min-input-files', '2', 'delete-file-threshold', '1'))";
+
+    private static final String EXPIRE = "CALL lake.system.expire_snapshots('$table', TIMESTAMP '2999-01-01')";
+
+    void run(boolean shortForm) throws Exception {
+        keepUp("spread", "PARTITIONED BY (status)", 2 * 3, false);
+        keepUp(
+                "spread_vectors",
+                "TBLPROPERTIES ('format-version' = '3', " + IcebergChanges.MERGE_ON_READ + ")",
+                2,
+                true);
+        if (!shortForm) {
+            keepUp(
+                    "spread_marked",
+                    "PARTITIONED BY (bucket(2, id)) TBLPROPERTIES (" + IcebergChanges.MERGE_ON_READ + ")",
+                    2 * 2,
+                    false);
+            keepUp("spread_whole", "TBLPROPERTIES ('format-version' = '3')", 2, true);
+        }
+    }
+
+    private void keepUp(String table, String clauses, int compactFiles, boolean hasLineage) throws Exception {
+        inBoth(
+                table,
+                "CREATE TABLE $table USING iceberg LOCATION '" + IcebergChanges.location(Lake.HOME, IcebergTrial.OPEN)
+                        + "' " + clauses + " AS " + IcebergChanges.ROWS + " LIMIT 0");
+        addAtEachSite(table);
+        change(table, "DELETE", IcebergChanges.DELETE.formatted(1));
+        change(table, "UPDATE", IcebergChanges.UPDATE);
+        addAtEachSite(table);
+
+        String rows = "SELECT count(*), sum(hash(*" + (hasLineage ? ", _row_id, _last_updated_sequence_number" : "")
+                + ")) FROM $table";
+        List<String> before = read(table, rows);
+        int files = read(table, "SELECT * FROM $table.data_files").size();
+        call(table, "compact", COMPACT);
+        checkStill(table, "compact");
+        trial.checks.that(read(table, rows).equals(before), "the compaction changed the rows");
+        int left = read(table, "SELECT * FROM $table.data_files").size();
+        trial.checks.that(left == compactFiles && left < files, "the compaction made " + left + " files of " + files);
+
+        List<String> deleted = call(table, "expire", EXPIRE);
+        trial.checks.that(read(table, "SELECT * FROM $table.snapshots").size() == 1, "old snapshots are left");
+        trial.checks.that(read(table, rows).equals(before), "the expiry changed the rows");
+        for (String site : SITES) {
+            List<String> orphans = read(
+                    table,
+                    "SELECT path FROM binaryFile.`" + IcebergChanges.location(site, IcebergTrial.OPEN) + "/data"
+                            + (clauses.startsWith("PART") ? "/*" : "") + "`"
+                            + " EXCEPT SELECT file_path FROM $table.files");
+            trial.checks.that(orphans.isEmpty(), "it deleted " + deleted + ", and left " + orphans);
+        }
+    }
+
+    private void change(String table, String name, String sql) throws Exception {
+        changes.change(table, name, sql);
+        checkStill(table, name);
+    }
+
+    /** Rows would cross a link toward their site, or go to the driver's in bulk. */
+    private void checkStill(String table, String name) throws Exception {
+        trial.checks.that(read(table, STRAYS).equals(List.of("0")), "rows have changed their site");
+        Map<String, Long> moved = trial.estate.bill(table + ": " + name).measuredBytes();
+        trial.checks.that(
+                moved.keySet().stream().noneMatch(link -> link.endsWith(">sin")), "rows crossed to sin: " + moved);
+    }
+
+    private List<String> call(String table, String name, String sql) throws Exception {
+        Analyst.Reply reply = trial.finish(trial.begin(table + ": " + name, IcebergChanges.placed(table, sql)));
+        trial.checks.that(reply.error().isEmpty(), reply.error());
+        return reply.rows();
+    }
+
+    private List<String> read(String table, String sql) {
+        return trial.plain.rows(IcebergChanges.placed(table, sql));
+    }
+
+    private void addAtEachSite(String table) {
+        for (int site = 0; site < SITES.size(); site++) {
+            inBoth(table, moveDataTo(SITES.get(site)));
+            inBoth(table, "INSERT INTO $table " + IcebergChanges.ROWS + " AND o_orderkey % 64 = " + 32 * site);
+        }
+        inBoth(table, moveDataTo(Lake.HOME));
+    }
+
+    private void inBoth(String table, String sql) {
+        trial.plain.rows(IcebergChanges.placed(table, sql));
+        trial.plain.rows(IcebergChanges.plain(table, sql));
+    }
+
+    private static String moveDataTo(String site) {
+        return "ALTER TABLE $table SET TBLPROPERTIES ('write.data.path' = '"
+                + IcebergChanges.location(site, IcebergTrial.OPEN) + "/data')";
+    }
+}
