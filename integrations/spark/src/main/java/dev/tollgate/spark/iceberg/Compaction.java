@@ -33,6 +33,7 @@ import org.apache.iceberg.spark.SparkUtil;
 import org.apache.iceberg.spark.SparkWriteOptions;
 import org.apache.iceberg.spark.source.SparkTable;
 import org.apache.spark.sql.Row;
+import org.apache.spark.sql.functions;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.util.MapData;
 import org.apache.spark.sql.classic.Dataset;
@@ -146,7 +147,7 @@ final class Compaction {
                 int files = groups.stream()
                         .mapToInt(RewriteFileGroup::expectedOutputFiles)
                         .sum();
-                rows = rows.repartition(files, rows.metadataColumn(MetadataColumns.FILE_PATH.name()));
+                rows = rows.repartition(files, functions.col(MetadataColumns.FILE_PATH.name()));
             }
             Map<String, String> options = Map.of(
                     SparkWriteOptions.REWRITTEN_FILE_SCAN_TASK_SET_ID,
