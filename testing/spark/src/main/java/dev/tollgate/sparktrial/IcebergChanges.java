@@ -19,7 +19,7 @@ record IcebergChanges(IcebergTrial trial) {
 
     static final String ROWS =
             "SELECT o_orderkey AS id, o_custkey AS customer, o_orderstatus AS status, o_totalprice AS price FROM orders WHERE o_orderkey % 8 = 0";
-    private static final String CONTENTS = "SELECT count(*), sum(hash(*)) FROM $table";
+    static final String CONTENTS = "SELECT count(*), sum(hash(*)) FROM $table";
 
     /** A file that is replaced for nothing shows in these counts. */
     private static final String COMMITS =
@@ -120,10 +120,7 @@ record IcebergChanges(IcebergTrial trial) {
                 "INSERT INTO $table VALUES (-1, 1, 'a b/c%d=é+', 1), (-2, 1, NULL, NULL)");
         change("rewritten", "insert nothing", "INSERT INTO $table " + ROWS + " AND o_orderkey < 0");
         change("rewritten", "delete nothing", DELETE.formatted(-1));
-        change(
-                "rewritten",
-                "update by a subquery",
-                "UPDATE $table SET price = (SELECT max(s_acctbal) FROM supplier) WHERE customer IN (SELECT c_custkey FROM customer WHERE c_nationkey = 1)");
+        updateByASubquery();
         change("rewritten", "delete a partition", "DELETE FROM $table WHERE status = 'F'");
         change(
                 "rewritten",
@@ -147,6 +144,18 @@ record IcebergChanges(IcebergTrial trial) {
         change("vectors", "merge into an empty table", MERGE);
         change("vectors", "delete from a cached table", DELETE.formatted(2));
         change("marked", "REPLACE", "REPLACE TABLE $table USING iceberg AS " + ROWS);
+    }
+
+    /** Plain Spark merges instead, since its own UPDATE can repeat the rows of the files that it leaves alone. */
+    private void updateByASubquery() throws Exception {
+        String set = "SET price = (SELECT max(s_acctbal) FROM supplier)";
+        String customers = "(SELECT c_custkey FROM customer WHERE c_nationkey = 1)";
+        checkMade(
+                "rewritten",
+                "MERGE INTO $table USING " + customers + " ON customer = c_custkey WHEN MATCHED THEN UPDATE " + set,
+                trial.begin(
+                        "rewritten: update by a subquery",
+                        placed("rewritten", "UPDATE $table " + set + " WHERE customer IN " + customers)));
     }
 
     private void keepResidency() throws Exception {

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 
 /** Changes, compacts and expires tables whose rows are at two sites, while their data path is at a third. No row may move. */
-record IcebergUpkeep(IcebergTrial trial, IcebergChanges changes) {
+record IcebergUpkeep(IcebergTrial trial) {
     private static final List<String> SITES = List.of("iad", "sin");
 
     /** A row's site follows from its ID. */
@@ -67,8 +67,14 @@ record IcebergUpkeep(IcebergTrial trial, IcebergChanges changes) {
         }
     }
 
+    /** Plain Spark moves the rows into other files, so its commits are no longer like Tollgate's. */
     private void change(String table, String name, String sql) throws Exception {
-        changes.change(table, name, sql);
+        call(table, name, sql);
+        trial.plain.rows(IcebergChanges.plain(table, sql));
+        trial.checks.that(
+                read(table, IcebergChanges.CONTENTS)
+                        .equals(trial.plain.rows(IcebergChanges.plain(table, IcebergChanges.CONTENTS))),
+                "the rows are not plain Spark's");
         checkStill(table, name);
     }
 

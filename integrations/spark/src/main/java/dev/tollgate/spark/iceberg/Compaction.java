@@ -18,7 +18,6 @@ import java.util.stream.StreamSupport;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.MetadataColumns;
 import org.apache.iceberg.Table;
 import org.apache.iceberg.actions.BinPackRewriteFilePlanner;
 import org.apache.iceberg.actions.RewriteDataFilesCommitManager;
@@ -33,7 +32,6 @@ import org.apache.iceberg.spark.SparkUtil;
 import org.apache.iceberg.spark.SparkWriteOptions;
 import org.apache.iceberg.spark.source.SparkTable;
 import org.apache.spark.sql.Row;
-import org.apache.spark.sql.functions;
 import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.util.MapData;
 import org.apache.spark.sql.classic.Dataset;
@@ -147,7 +145,7 @@ final class Compaction {
                 int files = groups.stream()
                         .mapToInt(RewriteFileGroup::expectedOutputFiles)
                         .sum();
-                rows = rows.repartition(files, functions.col(MetadataColumns.FILE_PATH.name()));
+                rows = rows.coalesce(files);
             }
             Map<String, String> options = Map.of(
                     SparkWriteOptions.REWRITTEN_FILE_SCAN_TASK_SET_ID,
