@@ -68,6 +68,8 @@ a reader that ignores delete files, a rewrite of unchanged files, and a task tha
 Its first run on buckets found an unclear error. With the table's store killed, the user saw only that Spark could not read some file. A write that an outage stops now says that its table is unchanged, and why it stopped.
 That case takes about a minute, since Iceberg retries the removal of each failed task's files, so the short form leaves it out.
 
+One step's reference was wrong. In a run of the long form, plain Spark's `UPDATE` by a subquery deleted 48,850 rows and added 48,852, and so repeated two. Tollgate's kept the count. That was not traced in Spark, and plain Spark now makes that change by a `MERGE`.
+
 ## Left open
 
 The driver reads and writes manifests with no lease, as it lists Parquet files. Nothing here was timed over long round trips.
