@@ -141,7 +141,7 @@ final class Compaction {
         try {
             Dataset<Row> rows =
                     Dataset.ofRows(call.session, relation(whole, Map.of(SparkReadOptions.SCAN_TASK_SET_ID, id)));
-            if (table.specs().get(first.outputSpecId()).isUnpartitioned()) {
+            if (kept.metadata.spec(first.outputSpecId()).isUnpartitioned()) {
                 int files = groups.stream()
                         .mapToInt(RewriteFileGroup::expectedOutputFiles)
                         .sum();
