@@ -6,6 +6,9 @@ The stand-in leaves out Raft, HTTP, TLS, collectors and compilers, and [the last
 With all of those in, at 100,000 decisions a second: where does a query's wait go, what do the machines do meanwhile, and why are the last ones last?
 One machine cannot say, since the estate has 420 processes and keeps over 300 cores busy.
 
+A later run asks: with hubs for probes, wires under Raft, packed leases and a lead that leaves a starved machine, does every cell hold its p99, also through the loss of a busy leader's site?
+Each of those rests on what a packet, a wake-up or a stolen core costs on real machines, which one machine does not show.
+
 ## The table
 
 Each column is **one run**. A and B had the same seed and the same sizes of machine, but not the same machines.
