@@ -32,7 +32,7 @@ class FailedPlansTest implements Outbox, Pipeline.Listener {
     private final Ledger ledger = new Ledger(Snapshot.founding(ClusterConfig.found(TOPOLOGY), 0), history);
     private final LeaderContext context =
             LeaderContext.open(ledger.apply(Batch.opening(1, 0)), "leader", Policies.named(Policies.DEFAULT), this, 0);
-    private final Pipeline pipeline = new Pipeline(context, new CellLoans(context), history::find, this);
+    private final Pipeline pipeline = new Pipeline(context, new CellLoans(context), history, this);
     private final Query query = Query.of("q", 10, List.of(Input.of(List.of("a"), 0, 1)));
     private final Attempt attempt;
     private final List<Answer> dismissals = new ArrayList<>();
