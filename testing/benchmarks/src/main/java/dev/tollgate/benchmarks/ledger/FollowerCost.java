@@ -65,7 +65,7 @@ public final class FollowerCost {
     private final Snapshot founding =
             Snapshot.founding(ClusterConfig.found(workload.topology(), CellLayout.of(workload.topology(), 1, 3)), 0);
     private final BlockingQueue<byte[]> log = new ArrayBlockingQueue<>(64);
-    private final Map<String, Long> nanosByThread = new TreeMap<>();
+    private final ThreadTimes threads = new ThreadTimes();
 
     private final boolean packs;
 
@@ -135,7 +135,7 @@ public final class FollowerCost {
                     }
                     System.out.printf(
                             "%d million: checkpoint %d ms, log %d B, other writes %d B, %s%n",
-                            made / REPORT_EVERY, savedMs.join(), logBytes / made, writtenBytes() / made, cpu());
+                            made / REPORT_EVERY, savedMs.join(), logBytes / made, writtenBytes() / made, threads.each(REPORT_EVERY));
                 }
             }
         }
@@ -176,30 +176,6 @@ public final class FollowerCost {
                 .filter(line -> line.startsWith("wchar: "))
                 .mapToLong(line -> Long.parseLong(line.substring("wchar: ".length())))
                 .sum();
-    }
-
-    /** Microseconds for each decision since the last call. */
-    private String cpu() throws IOException {
-        Map<String, Long> now = new TreeMap<>();
-        try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-            for (Path thread : threads.toList()) {
-                String name = Files.readString(thread.resolve("comm")).strip().replaceAll("#.*|\\d+$", "");
-                now.merge(
-                        name,
-                        Long.parseLong(
-                                Files.readString(thread.resolve("schedstat")).split(" ", -1)[0]),
-                        Long::sum);
-            }
-        }
-        StringBuilder line = new StringBuilder();
-        double total = 0;
-        for (Map.Entry<String, Long> thread : now.entrySet()) {
-            double micros = (thread.getValue() - nanosByThread.getOrDefault(thread.getKey(), 0L)) / 1e3 / REPORT_EVERY;
-            total += thread.getKey().startsWith("(") ? 0 : micros;
-            line.append(micros < 0.05 ? "" : ", %s %.1f".formatted(thread.getKey(), micros));
-        }
-        nanosByThread.putAll(now);
-        return "%.1f us%s".formatted(total, line);
     }
 
     /** Each admission ends a live lease that is drawn at random, so that some live much longer than others. */

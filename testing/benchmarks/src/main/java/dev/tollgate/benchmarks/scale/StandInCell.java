@@ -18,6 +18,8 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.replica.store.EncodedBatch;
+import dev.tollgate.benchmarks.ledger.RecordedLog;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,6 +59,7 @@ final class StandInCell implements Outbox, Tracer {
     private final Set<Call> unanswered = Collections.newSetFromMap(new IdentityHashMap<>());
 
     private final boolean losesLeader;
+    private final @Nullable Path recording;
     private @Nullable Leader leader;
     private Set<String> shed = Set.of();
     private long epoch;
@@ -72,6 +75,10 @@ final class StandInCell implements Outbox, Tracer {
         clients = new StandInClients(this, settings, world);
         network = new StandInNetwork(this, cells, settings, world);
         losesLeader = index == settings.busiest() && settings.lossAt != NEVER;
+        recording = index == settings.busiest() && settings.record != null ? Path.of(settings.record) : null;
+        if (recording != null) {
+            RecordedLog.begin(recording, ledger.snapshot());
+        }
         if (losesLeader) {
             agenda.at(settings.lossAt, this::loseLeader);
             agenda.at(settings.lossAt + settings.election, this::open);
@@ -79,8 +86,9 @@ final class StandInCell implements Outbox, Tracer {
     }
 
     void open() {
-        Applied opening =
-                Objects.requireNonNull(ledger.apply(Batch.opening(++epoch, StandInSettings.dateMs(agenda.now))));
+        Batch first = Batch.opening(++epoch, StandInSettings.dateMs(agenda.now));
+        record(first);
+        Applied opening = Objects.requireNonNull(ledger.apply(first));
         long before = TurnClock.cpuNanos();
         leader = new Leader(
                 opening,
@@ -207,6 +215,7 @@ final class StandInCell implements Outbox, Tracer {
         if (leader == null || batch.epoch() != epoch) {
             return;
         }
+        record(batch);
         long before = TurnClock.cpuNanos();
         applied.add(Objects.requireNonNull(ledger.apply(batch)));
         tally.ledgerNanos += TurnClock.cpuNanos() - before;
@@ -217,6 +226,12 @@ final class StandInCell implements Outbox, Tracer {
                     "log bytes",
                     index == settings.busiest() ? EncodedBatch.packed(batch).bytes().length : 0);
             batch.entries().forEach(entry -> tally.count("record: " + kindOf(entry), 1));
+        }
+    }
+
+    private void record(Batch batch) {
+        if (recording != null) {
+            RecordedLog.append(recording, batch);
         }
     }
 

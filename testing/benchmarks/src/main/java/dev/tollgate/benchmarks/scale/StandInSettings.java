@@ -59,6 +59,8 @@ final class StandInSettings {
     final int threads;
     /** Where async-profiler writes the timed part's collapsed stacks. */
     final @Nullable String profile;
+    /** Where the busiest cell's log goes, for {@code ledger.RecordedCost}. */
+    final @Nullable String record;
 
     StandInSettings(String... arguments) {
         for (String argument : arguments) {
@@ -92,6 +94,7 @@ final class StandInSettings {
         merge = number("merge", Math.max(1, rate / cells / 417));
         threads = (int) number("threads", Runtime.getRuntime().availableProcessors());
         profile = unread.remove("profile");
+        record = unread.remove("record");
         if (!unread.isEmpty()) {
             throw new IllegalArgumentException("There is no setting " + unread.keySet() + ".");
         }
