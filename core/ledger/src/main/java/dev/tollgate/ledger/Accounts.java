@@ -171,7 +171,7 @@ final class Accounts {
             }
             if (isPastItsPeriod(resource)
                     && reserved.get(index) + claims.amounts()[i]
-                            > loans.terms().share(index).open()) {
+                            > loans.openShare(index)) {
                 return "the loan of " + resource.name() + " was for an earlier period";
             }
         }

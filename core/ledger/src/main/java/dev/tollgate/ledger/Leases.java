@@ -1,5 +1,6 @@
 package dev.tollgate.ledger;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Lease;
@@ -29,6 +30,9 @@ final class Leases {
         private long ownDeadlineMs;
         /** Its part of the sum. */
         private long digest;
+
+        private boolean touched;
+        private boolean removed;
 
         long pinnedMs;
         boolean onShare;
@@ -95,7 +99,7 @@ final class Leases {
     private final LeaseGroups groups = new LeaseGroups(this);
 
     /** Those that were handed out in this batch. No other can have changed. */
-    private Set<Held> touched = new HashSet<>();
+    private List<Held> touched = new ArrayList<>();
 
     private long clockMs;
     private long sumOfDigests;
@@ -122,9 +126,17 @@ final class Leases {
 
     void endBatch() {
         for (Held held : touched) {
-            setDigest(held, byId.containsKey(held.id) ? held.freshDigest() : 0);
+            setDigest(held, held.removed ? 0 : held.freshDigest());
+            held.touched = false;
         }
-        touched = new HashSet<>();
+        touched = new ArrayList<>();
+    }
+
+    private void touch(Held held) {
+        if (!held.touched) {
+            held.touched = true;
+            touched.add(held);
+        }
     }
 
     /** As of the last batch's end. */
@@ -149,7 +161,7 @@ final class Leases {
     Held find(String id) {
         Held held = byId.get(id);
         if (held != null) {
-            touched.add(held);
+            touch(held);
         }
         return held;
     }
@@ -168,7 +180,7 @@ final class Leases {
     Held grant(String id, Claims claims, double leaseS, @Nullable Long runLimitMs) {
         Held held = new Held(id, claims, (long) (leaseS * 1000), runLimitMs);
         byId.put(id, held);
-        touched.add(held);
+        touch(held);
         schedule(held, fullDeadline(held));
         return held;
     }
@@ -205,7 +217,7 @@ final class Leases {
     void leave(Held member) {
         detach(member, requireNonNull(member.group));
         schedule(member, member.ownDeadlineMs);
-        touched.add(member);
+        touch(member);
     }
 
     private static void detach(Held member, LeaseGroup group) {
@@ -220,6 +232,7 @@ final class Leases {
 
     void remove(Held held) {
         byId.remove(held.id);
+        held.removed = true;
         unschedule(held);
     }
 
@@ -272,7 +285,7 @@ final class Leases {
     /** In the order of {@link Snapshot#leases}. */
     List<Held> all() {
         List<Held> all = inOrder().toList();
-        touched.addAll(all);
+        all.forEach(this::touch);
         return all;
     }
 

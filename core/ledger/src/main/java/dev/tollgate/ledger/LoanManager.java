@@ -50,6 +50,7 @@ final class LoanManager {
 
     /** Follows a new topology. */
     void amended(Estate before) {
+        leaseManager.shares().followEstate();
         lapses.amended(before);
         leaseManager.amended(before);
         leaseManager.shares().amended(before);

@@ -27,6 +27,12 @@ public final class Loans {
     private Totals lent = new Totals(0);
     private Totals returned = new Totals(0);
 
+    /** By resource, what is out with all borrowers. Every claim on a resource of the cell's own asks. */
+    private Totals out = new Totals(0);
+
+    /** By resource, each {@link Terms.Share#open}, as far as the last share. It is replaced and never changed. */
+    private long[] openShares = {};
+
     /** A row is replaced and never changed, so a copy is cheap. */
     private long[][] longestLeaseS;
 
@@ -57,6 +63,8 @@ public final class Loans {
         cells = original.cells;
         lent = original.lent.copy();
         returned = original.returned.copy();
+        out = original.out.copy();
+        openShares = original.openShares;
         longestLeaseS = original.longestLeaseS.clone();
         terms = original.terms;
         countersDigest = original.countersDigest;
@@ -88,6 +96,12 @@ public final class Loans {
         cells = cellCount;
         lent = flat(counters.lent());
         returned = flat(counters.returned());
+        out = new Totals(resources);
+        for (int resource = 0; resource < resources; resource++) {
+            for (int borrower = 0; borrower < cells; borrower++) {
+                out.add(resource, outstanding(resource, borrower));
+            }
+        }
     }
 
     private Totals flat(long[][] table) {
@@ -133,11 +147,11 @@ public final class Loans {
 
     /** What is out with all borrowers together. */
     public long outstanding(int resource) {
-        long total = 0;
-        for (int borrower = 0; borrower < cells; borrower++) {
-            total += outstanding(resource, borrower);
-        }
-        return total;
+        return out.get(resource);
+    }
+
+    long openShare(int resource) {
+        return resource < openShares.length ? openShares[resource] : 0;
     }
 
     long longestLeaseS(int owner, int borrower) {
@@ -191,6 +205,9 @@ public final class Loans {
     void setTerms(Terms changed) {
         if (changed.shares() != terms.shares()) {
             sharesDigest = Digests.ofShares(changed.shares());
+            long[] open = new long[1 + changed.shares().keySet().stream().reduce(-1, Math::max)];
+            changed.shares().forEach((resource, share) -> open[resource] = share.open());
+            openShares = open;
         }
         terms = changed;
     }
@@ -201,7 +218,9 @@ public final class Loans {
 
     private void setCounter(Totals counters, int resource, int borrower, long total) {
         countersDigest -= digestOf(resource, borrower);
+        long before = outstanding(resource, borrower);
         counters.set(placeOf(resource, borrower), total);
+        out.add(resource, outstanding(resource, borrower) - before);
         countersDigest += digestOf(resource, borrower);
     }
 

@@ -1,5 +1,6 @@
 package dev.tollgate.ledger;
 
+import java.util.BitSet;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
@@ -14,12 +15,16 @@ final class StandingShares {
     private final Loans loans;
 
     /** By borrowed quota, what the leases on its standing share hold. */
-    private final Map<Integer, Long> used = new HashMap<>();
+    private Totals used;
+
+    private BitSet borrowedQuotas = new BitSet();
 
     StandingShares(Snapshot snapshot, Accounts accounts) {
         cell = snapshot.cell();
         this.accounts = accounts;
         loans = accounts.loans();
+        used = new Totals(0);
+        followEstate();
         snapshot.leases().forEach(lease -> count(lease.onShares(), 1));
     }
 
@@ -32,10 +37,21 @@ final class StandingShares {
         for (int index : resources) {
             Resource resource = estate.resource(index);
             long share = LoanRule.of(resource).standingShare(resource, estate);
-            opened.put(index, new Terms.Share(share, Math.max(share, used.getOrDefault(index, 0L))));
+            opened.put(index, new Terms.Share(share, Math.max(share, used.get(index))));
         }
         loans.setTerms(loans.terms().sharing(opened));
         return Accounts.DONE;
+    }
+
+    /** Call it as soon as the topology has changed. */
+    void followEstate() {
+        Estate estate = accounts.estate();
+        used = used.grownTo(estate.resourceCount());
+        borrowedQuotas = new BitSet();
+        for (int index = 0; index < estate.resourceCount(); index++) {
+            Resource resource = estate.resource(index);
+            borrowedQuotas.set(index, resource.owner() != cell && resource.isTenantQuota());
+        }
     }
 
     /** Closes those that a new topology may have lowered. */
@@ -72,7 +88,7 @@ final class StandingShares {
     }
 
     private long leftOf(int quota, Claims inherited) {
-        return loans.terms().share(quota).open() - (used.getOrDefault(quota, 0L) - inherited.amountOf(quota));
+        return loans.openShare(quota) - (used.get(quota) - inherited.amountOf(quota));
     }
 
     /** A lease that has just shrunk another rests on the same shares, even those that have been closed since. */
@@ -88,27 +104,24 @@ final class StandingShares {
 
     /** Sound replicas may count differently until the level rises, which then counts anew. */
     long digest() {
-        return accounts.estate().has(Capability.SHARES_BY_LINE) ? Digests.ofAmounts(used, amount -> amount) : 0;
+        return accounts.estate().has(Capability.SHARES_BY_LINE) ? used.digest() : 0;
     }
 
     void released(Leases.Held held) {
-        if (!used.isEmpty()) {
+        if (held.onShare || held.someShares != null) {
             count(held.stored().onShares(), -1);
         }
     }
 
     void count(Claims claims, int sign) {
-        Claims quotas = borrowedQuotas(claims);
-        for (int claim = 0; claim < quotas.size(); claim++) {
-            used.merge(quotas.resources()[claim], sign * quotas.amounts()[claim], Long::sum);
+        for (int claim = 0; claim < claims.size(); claim++) {
+            if (borrowedQuotas.get(claims.resources()[claim])) {
+                used.add(claims.resources()[claim], sign * claims.amounts()[claim]);
+            }
         }
     }
 
     private Claims borrowedQuotas(Claims claims) {
-        Estate estate = accounts.estate();
-        return claims.map((index, amount) -> {
-            Resource resource = estate.resource(index);
-            return resource.owner() != cell && resource.isTenantQuota() ? amount : 0;
-        });
+        return claims.map((index, amount) -> borrowedQuotas.get(index) ? amount : 0);
     }
 }

@@ -71,9 +71,7 @@ public final class TenantClaims {
      * their rounding up does not count.
      */
     public static long millicores(Query query, Placement placement) {
-        long placed = placement.needs(query).millicores().values().stream()
-                .mapToLong(Long::longValue)
-                .sum();
+        long placed = Amounts.sum(placement.needs(query).millicores());
         return NamedResources.areAskedBy(query) ? Math.min(placed, Amounts.roundedUp(query.cores() * 1000)) : placed;
     }
 

@@ -1,5 +1,6 @@
 package dev.tollgate.model;
 
+import java.util.List;
 import java.util.Collection;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -22,10 +23,14 @@ public final class Footprint {
             return 0;
         }
         long bytes = of(query.tenant()) + of(query.replaces()) + of(query.computeSites());
-        for (Map.Entry<String, String> label : query.labels().entrySet()) {
-            bytes += OBJECT_BYTES + of(label.getKey()) + of(label.getValue());
+        if (!query.labels().isEmpty()) {
+            for (Map.Entry<String, String> label : query.labels().entrySet()) {
+                bytes += OBJECT_BYTES + of(label.getKey()) + of(label.getValue());
+            }
         }
-        for (Input input : query.inputs()) {
+        // Indexes, since every replica does this for each decision, and iterators of many classes made it slow.
+        for (int at = 0; at < query.inputs().size(); at++) {
+            Input input = query.inputs().get(at);
             bytes += OBJECT_BYTES + of(input.name()) + of(input.group()) + of(input.sites()) + of(input.allowedSites());
             bytes += ofAmounts(input.resources());
         }
@@ -49,10 +54,13 @@ public final class Footprint {
         long bytes = OBJECT_BYTES
                 * (placement.reserved().millicores().size()
                         + placement.reserved().kbps().size());
-        for (Map<String, Double> amounts : placement.reserved().resources().values()) {
-            bytes += OBJECT_BYTES + ofAmounts(amounts);
+        if (!placement.reserved().resources().isEmpty()) {
+            for (Map<String, Double> amounts : placement.reserved().resources().values()) {
+                bytes += OBJECT_BYTES + ofAmounts(amounts);
+            }
         }
-        for (Placement.Part part : placement.parts()) {
+        for (int at = 0; at < placement.parts().size(); at++) {
+            Placement.Part part = placement.parts().get(at);
             bytes += 2 * OBJECT_BYTES
                     + Long.BYTES
                             * (long) (part.route().size() + part.resultRoute().size());
@@ -87,7 +95,11 @@ public final class Footprint {
 
     public static long of(@Nullable Collection<String> texts) {
         long bytes = 0;
-        if (texts != null) {
+        if (texts instanceof List<String> list) {
+            for (int at = 0; at < list.size(); at++) {
+                bytes += of(list.get(at));
+            }
+        } else if (texts != null) {
             for (String text : texts) {
                 bytes += of(text);
             }

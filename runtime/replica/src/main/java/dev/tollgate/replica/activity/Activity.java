@@ -1,5 +1,6 @@
 package dev.tollgate.replica.activity;
 
+import dev.tollgate.model.Amounts;
 import static dev.tollgate.model.ActivityView.OTHER_TENANTS;
 import static dev.tollgate.model.ActivityView.SLOTS;
 import static dev.tollgate.model.ActivityView.SLOT_MS;
@@ -330,8 +331,8 @@ public final class Activity implements History {
                 timeMs,
                 query.tenant(),
                 !hasRoomFor(query.tenant()),
-                sum(reserved.millicores()),
-                sum(reserved.kbps()),
+                Amounts.sum(reserved.millicores()),
+                Amounts.sum(reserved.kbps()),
                 (int) MemoryBudget.leaseBytes(query, admission.placement()),
                 Chronology.leaseMs(query));
     }
@@ -367,13 +368,5 @@ public final class Activity implements History {
 
     private static Set<String> listedIn(ClusterConfig config) {
         return config.topology().tenants().stream().map(TenantLimit::name).collect(Collectors.toSet());
-    }
-
-    private static long sum(Map<String, Long> amounts) {
-        long sum = 0;
-        for (long amount : amounts.values()) {
-            sum += amount;
-        }
-        return sum;
     }
 }

@@ -6,11 +6,16 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** The heap that live leases take, in all and by tenant. One thread adds, and any may read without waiting. */
 public final class LeaseBytes {
-    private final Map<String, Long> byTenant = new ConcurrentHashMap<>();
+    private final Map<String, AtomicLong> byTenant = new ConcurrentHashMap<>();
     private final AtomicLong total = new AtomicLong();
 
     void add(String tenant, long bytes) {
-        byTenant.merge(tenant, bytes, (held, more) -> held + more == 0 ? null : held + more);
+        AtomicLong held = byTenant.get(tenant);
+        if (held == null) {
+            byTenant.put(tenant, new AtomicLong(bytes));
+        } else if (held.addAndGet(bytes) == 0) {
+            byTenant.remove(tenant);
+        }
         total.addAndGet(bytes);
     }
 
@@ -19,6 +24,7 @@ public final class LeaseBytes {
     }
 
     public long of(String tenant) {
-        return byTenant.getOrDefault(tenant, 0L);
+        AtomicLong held = byTenant.get(tenant);
+        return held == null ? 0 : held.get();
     }
 }

@@ -20,7 +20,7 @@ final class Differences {
             Ledger.handlers Ledger.note Ledger.notedAtMs Applied.notes EventWriter.time EventWriter.history
             LeaseManager.history QueryManager.history LevelTwoPromises.history LeaseManager.released LeaseManager.changed
             LeaseManager.newlyReplaced Held.decided Lapses.expire BatchDatedSpending.day BatchDatedSpending.dayJustBefore
-            Leases.touched LedgerView.estate Totals.lastCopy Totals.changed""".split("\\s+"));
+            Leases.touched Held.touched LedgerView.estate Totals.lastCopy Totals.changed""".split("\\s+"));
 
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
         @Override
