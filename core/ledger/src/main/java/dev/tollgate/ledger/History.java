@@ -1,5 +1,6 @@
 package dev.tollgate.ledger;
 
+import org.jspecify.annotations.Nullable;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Event;
 import java.time.Instant;
@@ -9,6 +10,19 @@ import java.util.Optional;
 /** Where the ledger keeps its events for ever. {@link #find} follows from the admit, reject and release events. */
 public interface History extends Decisions {
     void append(Event event);
+
+    /** That batch is about to be applied, so the IDs that it decides may be looked up together. */
+    default void lookAhead(Batch batch) {}
+
+    /** True only if looking ahead found no decision for the ID, and none has been appended since. Only the ledger may ask. */
+    default boolean isSurelyNew(String id) {
+        return false;
+    }
+
+    /** Null if live leases should keep their queries and decisions as objects. */
+    default @Nullable DecisionCodec codec() {
+        return null;
+    }
 
     /** A leader's statement has changed what is known of the time. It comes before the later events of its batch. */
     default void redated(Chronology before, Chronology after) {}

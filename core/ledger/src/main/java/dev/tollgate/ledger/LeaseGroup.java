@@ -72,6 +72,10 @@ final class LeaseGroup {
         return List.copyOf(gone);
     }
 
+    int goneCount() {
+        return gone.size();
+    }
+
     /** Each member's own digest names its group. */
     long digest() {
         return Digests.of(name.hashCode(), round, changes, lengthMs, deadlineMs, digestOfGone);

@@ -92,8 +92,8 @@ final class LeaseGroups {
     }
 
     /** A holder that never drops what is gone must not fill the memory. Starting anew costs it no more than those changes did. */
-    void dissolveIfMostlyGone(LeaseGroup group, int gone) {
-        if (gone >= group.members.size()) {
+    void dissolveIfMostlyGone(LeaseGroup group) {
+        if (group.goneCount() >= group.members.size()) {
             dissolve(group);
         }
     }

@@ -30,14 +30,21 @@ final class LeaseManager {
     private static final int MAX_EXPIRIES_PER_TICK = 5000;
     private static final Outcome UNKNOWN = new Outcome.Unknown();
 
+    /** Stands for an ID's record while nobody wants the outcomes. */
+    private static final Outcome UNREPORTED = Accounts.DONE;
+
     private final History history;
     private final EventWriter events;
     private final Accounts accounts;
     private final Leases leases;
+    private final HeldDecisions decisions;
     private final StandingShares shares;
     private final ReplacedLeases replaced;
     private final LevelTwoPromises levelTwo;
     private final AwaitedReports awaitedReports;
+
+    /** Whether anyone will read this batch's outcomes, and the three lists. */
+    private boolean reports = true;
 
     private List<Decided> released = new ArrayList<>();
     private List<Snapshot.HeldLease> changed = new ArrayList<>();
@@ -50,6 +57,7 @@ final class LeaseManager {
         this.events = events;
         this.accounts = accounts;
         leases = new Leases(snapshot);
+        decisions = new HeldDecisions(history, leases);
         shares = new StandingShares(snapshot, accounts);
         replaced = new ReplacedLeases(snapshot, accounts, shares, leases);
         awaitedReports = new AwaitedReports(snapshot.queries().awaitedReports());
@@ -91,10 +99,22 @@ final class LeaseManager {
     }
 
     /** A new leader knows no leases, so its opening batch reports them all as changed. */
-    void beginBatch(boolean opening) {
+    void beginBatch(boolean opening, boolean reported) {
+        reports = reported;
         released = new ArrayList<>();
-        changed = new ArrayList<>(opening ? leases.stored() : List.of());
-        newlyReplaced = new ArrayList<>(opening ? replaced.stored() : List.of());
+        changed = new ArrayList<>(opening && reported ? leases.stored() : List.of());
+        newlyReplaced = new ArrayList<>(opening && reported ? replaced.stored() : List.of());
+    }
+
+    void endBatch() {
+        leases.endBatch();
+        decisions.packTheOld();
+    }
+
+    void changed(Leases.Held held) {
+        if (reports) {
+            changed.add(held.stored());
+        }
     }
 
     void changed(Snapshot.HeldLease lease) {
@@ -131,7 +151,7 @@ final class LeaseManager {
                 null,
                 leases.clockMs() - Math.max(0, events.timeMs() - admittedMs),
                 admittedMs);
-        changed.add(held.stored());
+        changed(held);
     }
 
     /** Reserves the claims, in place of those of the lease that is replaced, if any is. */
@@ -164,7 +184,7 @@ final class LeaseManager {
     }
 
     private @Nullable String submitterOf(Leases.Held held) {
-        return requireNonNull(decided(held).query()).labels().get(Holder.LABEL);
+        return decisions.submitterOf(held);
     }
 
     Outcome read(String id) {
@@ -173,6 +193,19 @@ final class LeaseManager {
             return found(held, false);
         }
         return requireNonNullElse(history.peek(id), UNKNOWN);
+    }
+
+    /** The record that keeps another decision out, which only a race between the leader's own entries asks for. */
+    @Nullable
+    Outcome earlierDecision(String id) {
+        if (leases.find(id) == null && history.isSurelyNew(id)) {
+            return null;
+        }
+        Outcome known = read(id);
+        if (known instanceof Outcome.Settled) {
+            return found(requireNonNull(history.find(id)));
+        }
+        return known instanceof Outcome.Unknown ? null : known;
     }
 
     void endKeepingRoom(Snapshot.HeldLease lease) {
@@ -194,7 +227,7 @@ final class LeaseManager {
                 shares.tryToRest(held, Claims.NONE);
             }
             takeUpOwnRate(held);
-            changed.add(held.stored());
+            changed(held);
         }
         return read(id);
     }
@@ -206,18 +239,22 @@ final class LeaseManager {
         if (group == null) {
             return new Outcome.Refused("the round does not follow the group's last, or the cell is fenced");
         }
+        Outcome renewed = reports ? renewed(group, entry) : UNREPORTED;
+        leases.groups().dissolveIfMostlyGone(group);
+        return renewed;
+    }
+
+    private Outcome renewed(LeaseGroup group, Entry.RenewGroup entry) {
         boolean listsAll = entry.listsAll() || group.round == 1;
         Stream<Leases.Held> listed = listsAll
                 ? group.members.values().stream()
                 : entry.round().add().stream().map(group.members::get).filter(Objects::nonNull);
-        Outcome.GroupRenewed renewed = new Outcome.GroupRenewed(
+        return new Outcome.GroupRenewed(
                 leases.remainingS(group.deadlineMs),
                 group.gone(),
                 listed.map(held -> (Decision.Admission) decided(held).decision())
                         .toList(),
                 listsAll);
-        leases.groups().dissolveIfMostlyGone(group, renewed.gone().size());
-        return renewed;
     }
 
     /** It does what a renewal does besides, but spares the leader the news if that changes nothing. */
@@ -226,7 +263,7 @@ final class LeaseManager {
         replaced.tryToRestOnShares(held);
         takeUpOwnRate(held);
         Snapshot.HeldLease after = held.stored();
-        if (!after.equals(before)) {
+        if (reports && !after.equals(before)) {
             changed.add(after);
         }
     }
@@ -234,7 +271,7 @@ final class LeaseManager {
     private void takeUpOwnRate(Leases.Held held) {
         if (held.transfer != null && !replaced.hasPredecessors(held)) {
             held.transfer =
-                    held.transfer.atTheRateOf(requireNonNull(decided(held).query()), leases.clockMs(), events.timeMs());
+                    held.transfer.atItsOwnRate(decisions.ownTransferMsOf(held), leases.clockMs(), events.timeMs());
         }
     }
 
@@ -251,7 +288,7 @@ final class LeaseManager {
         if (held == null) {
             return read(id);
         }
-        changed.add(held.stored());
+        changed(held);
         return renew(id);
     }
 
@@ -306,7 +343,7 @@ final class LeaseManager {
         if (held == null) {
             return replaced.hasNamedHolder(id);
         }
-        return !Holder.of(requireNonNull(decided(held).query())).equals(Holder.NO_NAME)
+        return !requireNonNullElse(submitterOf(held), Holder.NO_NAME).equals(Holder.NO_NAME)
                 || (held.resumption != null && !held.resumption.isTheFirstAndWaitsAt(leases.clockMs()));
     }
 
@@ -325,7 +362,7 @@ final class LeaseManager {
                 held.stored(), held.resumption == null ? List.of(requireNonNull(submitterOf(held))) : null);
         replaced.add(kept, Claims.NONE);
         newlyReplaced.add(kept);
-        return found(release(held, cause, actual));
+        return endNow(held, cause, actual);
     }
 
     /** A client that shares a lease need not know its label. */
@@ -340,7 +377,7 @@ final class LeaseManager {
         Leases.Held held = live(id);
         if (held != null && held.resumption != null && held.resumption.previous() != null) {
             held.resumption = held.resumption.afterStopOf(holder).outwaiting(replaced.promisedUntilMs(held));
-            changed.add(held.stored());
+            changed(held);
         }
         return read(id);
     }
@@ -349,7 +386,7 @@ final class LeaseManager {
         Leases.Held held = live(id);
         if (held != null) {
             leases.pin(held, untilMs);
-            changed.add(held.stored());
+            changed(held);
         }
         return read(id);
     }
@@ -362,10 +399,10 @@ final class LeaseManager {
             if (latest.resumption != null) {
                 latest.resumption = latest.resumption.outwaiting(replaced.promisedUntilMs(latest));
             }
-            changed.add(latest.stored());
+            changed(latest);
         }
         Leases.Held held = live(id);
-        return held == null ? read(id) : found(release(held, cause, actual));
+        return held == null ? read(id) : endNow(held, cause, actual);
     }
 
     private Outcome complete(Entry.Complete complete) {
@@ -426,32 +463,41 @@ final class LeaseManager {
         return held;
     }
 
-    Decided release(Leases.Held held, Lease.State cause, @Nullable Actual actual) {
-        Decided admitted = decided(held);
+    private Outcome endNow(Leases.Held held, Lease.State cause, @Nullable Actual actual) {
+        release(held, cause, actual);
+        return reports ? found(released.get(released.size() - 1)) : UNREPORTED;
+    }
+
+    void release(Leases.Held held, Lease.State cause, @Nullable Actual actual) {
+        Decided admitted = reports ? decided(held) : null;
         leases.remove(held);
         shares.released(held);
         replaced.ended(held.id);
         events.write((seq, time) -> new Event.Release(seq, time, held.id, cause, actual));
         accounts.release(held.claims);
         onRelease.accept(held.id);
-        Decided ended = new Decided(admitted.query(), admitted.decision(), cause);
-        released.add(ended);
-        return ended;
+        if (admitted != null) {
+            released.add(new Decided(admitted.query(), admitted.decision(), cause));
+        }
     }
 
     Outcome found(Leases.Held held, boolean first) {
+        if (!reports) {
+            return UNREPORTED;
+        }
         Decided decided = decided(held);
         return new Outcome.Found(decided.query(), new QueryRecord(decided.decision(), leases.view(held)), first);
     }
 
-    static Outcome found(Decided settled) {
+    private static Outcome found(Decided settled) {
         return new Outcome.Found(settled.query(), settled.record(), false);
     }
 
     Decided decided(Leases.Held held) {
-        if (held.decided == null) {
-            held.decided = requireNonNull(history.find(held.id), "the history lacks a live admission");
-        }
-        return held.decided;
+        return decisions.of(held);
+    }
+
+    void keep(Leases.Held held, Decided admitted) {
+        decisions.keep(held, admitted);
     }
 }

@@ -50,9 +50,18 @@ final class Leases {
         private Held earlier = this;
 
         private Held later = this;
-        /** Null after a restore, until it has been read from the history. */
+
+        // The rest is for HeldDecisions alone.
         @Nullable
         Decided decided;
+
+        byte @Nullable [] packed;
+
+        @Nullable
+        String submitter;
+
+        long ownTransferMs;
+        long keptAtMs;
 
         private Held(String id, Claims claims, long lengthMs, @Nullable Long runLimitMs) {
             this.id = id;
@@ -128,6 +137,9 @@ final class Leases {
         for (Held held : touched) {
             setDigest(held, held.removed ? 0 : held.freshDigest());
             held.touched = false;
+            if (held.removed) {
+                held.decided = null;
+            }
         }
         touched = new ArrayList<>();
     }

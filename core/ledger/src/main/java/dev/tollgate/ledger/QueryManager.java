@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies the records that decide an ID, and keeps the bills. An ID's first decision wins. */
 final class QueryManager {
-    private final History history;
     private final EventWriter events;
     private final Accounts accounts;
     private final Spending spending;
@@ -33,11 +32,9 @@ final class QueryManager {
 
     QueryManager(
             Snapshot.QuerySection stored,
-            History history,
             EventWriter events,
             Accounts accounts,
             LeaseManager leaseManager) {
-        this.history = history;
         this.events = events;
         this.accounts = accounts;
         this.leaseManager = leaseManager;
@@ -91,7 +88,8 @@ final class QueryManager {
     private Outcome admit(Entry.Admit admit) {
         Query query = admit.query();
         Decision.Admission admission = admit.decision();
-        if (earlier(query.id()) instanceof Outcome.Found earlier) {
+        Outcome earlier = leaseManager.earlierDecision(query.id());
+        if (earlier != null) {
             return earlier;
         }
         Claims claims = Claims.of(accounts.estate(), query, admission.placement());
@@ -167,7 +165,7 @@ final class QueryManager {
         Double resentUsd = before == null ? null : now.resentMicroUsd() / 1e6;
         events.write(
                 (seq, time) -> new Event.Claim(seq, time, id, now.site(), now.margin(), microUsd / 1e6, resentUsd));
-        leaseManager.changed(held.stored());
+        leaseManager.changed(held);
         return leaseManager.found(held, false);
     }
 
@@ -175,7 +173,7 @@ final class QueryManager {
     private void letRunOut(String id, Lease.Preempted why) {
         Leases.Held held = leases.find(id);
         if (held != null && leases.letRunOut(held)) {
-            leaseManager.changed(held.stored());
+            leaseManager.changed(held);
             spare.stopped(id, why);
         }
     }
@@ -206,7 +204,7 @@ final class QueryManager {
     private Leases.Held grant(Entry.Admit admit, Claims claims, Leases.@Nullable Held old, TenantLimit tenant) {
         Query query = admit.query();
         Leases.Held held = leases.grant(query.id(), claims, query.leaseS(), leases.runLimitMs(tenant.maxRunS(), old));
-        held.decided = new Decided(query, admit.decision(), null);
+        leaseManager.keep(held, new Decided(query, admit.decision(), null));
         long paid = requireNonNullElse(admit.paidMicroUsd(), 0L);
         if (accounts.estate().has(Capability.LEASE_DETAILS)) {
             held.transfer = Transfer.of(
@@ -251,7 +249,7 @@ final class QueryManager {
                 paid == 0 ? null : Double.valueOf(paid / 1e6),
                 admit.shrinks(),
                 old == null ? null : closedByName(claims)));
-        leaseManager.changed(held.stored());
+        leaseManager.changed(held);
         return held;
     }
 
@@ -278,17 +276,12 @@ final class QueryManager {
     }
 
     private Outcome reject(@Nullable Query query, Decision.Rejection rejection) {
-        if (earlier(rejection.id()) instanceof Outcome.Found earlier) {
+        Outcome earlier = leaseManager.earlierDecision(rejection.id());
+        if (earlier != null) {
             return earlier;
         }
         events.write((seq, time) -> new Event.Reject(seq, time, rejection.id(), query, rejection));
         return new Outcome.Found(query, new QueryRecord(rejection, null), true);
-    }
-
-    /** The record that keeps another decision out, which only a race between the leader's own entries asks for. */
-    private Outcome earlier(String id) {
-        Outcome known = leaseManager.read(id);
-        return known instanceof Outcome.Settled ? LeaseManager.found(requireNonNull(history.find(id))) : known;
     }
 
     private Outcome cancel(Entry.Cancel cancel) {

@@ -83,9 +83,8 @@ public record Transfer(
                 : new Transfer(bill, clockMs, dateMs, Math.max(1, Math.min(atMostMs, lengthMsOf(query))));
     }
 
-    /** What is left moves at the query's own rate from now on. */
-    Transfer atTheRateOf(Query query, long clockMs, long dateMs) {
-        long ownMs = lengthMsOf(query);
+    /** What is left moves at the query's own rate from now on, at which all of it would take {@code ownMs}. */
+    Transfer atItsOwnRate(long ownMs, long clockMs, long dateMs) {
         long passedMs = (long) Math.ceil(movedAt(clockMs, dateMs) * ownMs);
         return ownMs == lengthMs
                 ? this
@@ -143,7 +142,7 @@ public record Transfer(
         return Math.min(1, (double) Math.max(clockMs - fromMs, dateMs - fromDateMs) / lengthMs);
     }
 
-    private static long lengthMsOf(Query query) {
+    static long lengthMsOf(Query query) {
         return Math.max(1, (long) (query.durationS() * 1000));
     }
 }

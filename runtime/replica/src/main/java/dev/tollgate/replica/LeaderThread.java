@@ -155,6 +155,10 @@ final class LeaderThread implements AutoCloseable {
         }
     }
 
+    boolean leads(long ofEpoch) {
+        return ofEpoch == epoch;
+    }
+
     void applied(Applied applied) {
         if (applied.epoch() == epoch && inbox.applied.offer(applied)) {
             wake();

@@ -554,6 +554,16 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
+        public boolean wantsOutcomes(long epoch) {
+            return leaderThread.leads(epoch);
+        }
+
+        @Override
+        public void followed(LedgerView books) {
+            ledger = books;
+        }
+
+        @Override
         public void applied(Applied applied) {
             ledger = applied.books();
             leaderThread.applied(applied);

@@ -1,5 +1,6 @@
 package dev.tollgate.replica.activity;
 
+import dev.tollgate.ledger.DecisionCodec;
 import dev.tollgate.model.Amounts;
 import static dev.tollgate.model.ActivityView.OTHER_TENANTS;
 import static dev.tollgate.model.ActivityView.SLOTS;
@@ -133,6 +134,21 @@ public final class Activity implements History {
     @Override
     public Outcome.@Nullable Settled peek(String id) {
         return history.peek(id);
+    }
+
+    @Override
+    public void lookAhead(Batch batch) {
+        history.lookAhead(batch);
+    }
+
+    @Override
+    public boolean isSurelyNew(String id) {
+        return history.isSurelyNew(id);
+    }
+
+    @Override
+    public @Nullable DecisionCodec codec() {
+        return history.codec();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.ledger.LedgerView;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.ledger.Applied;
@@ -49,8 +50,16 @@ public final class Consensus implements AutoCloseable {
 
     /** Called from any thread. No call may block. */
     public interface Listener {
+        /** Asked before each batch is applied. It must be true for an epoch from before this replica proposes in it. */
+        default boolean wantsOutcomes(long epoch) {
+            return true;
+        }
+
         /** In the order of the log, whoever proposed it. */
         void applied(Applied applied);
+
+        /** In the place of {@link #applied}, if the outcomes were not wanted. */
+        default void followed(LedgerView books) {}
 
         /** A batch of that epoch may not have been applied. */
         void lost(long epoch);

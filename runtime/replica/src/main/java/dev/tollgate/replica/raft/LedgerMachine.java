@@ -1,5 +1,6 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.ledger.LedgerView;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.ledger.Applied;
@@ -95,8 +96,8 @@ final class LedgerMachine extends BaseStateMachine {
             CheckpointSchedule schedule,
             Proposal.Joiner pieces) {}
 
-    /** What a batch gave. {@code applied} is null if it was out of turn. */
-    private record Step(long epoch, int bytes, @Nullable Applied applied) {}
+    /** What a batch gave. {@code books} is null if it was out of turn, and {@code applied} also if another replica leads. */
+    private record Step(long epoch, int bytes, @Nullable LedgerView books, @Nullable Applied applied) {}
 
     LedgerMachine(
             DataFolder data,
@@ -255,12 +256,16 @@ final class LedgerMachine extends BaseStateMachine {
         if (step == null) {
             return;
         }
-        Applied applied = step.applied;
-        if (applied == null) {
+        LedgerView books = step.books;
+        if (books == null) {
             listener.lost(step.epoch);
         } else {
-            otherSites.follow(applied.books().estate(), applied.books()::fenced);
-            listener.applied(applied);
+            otherSites.follow(books.estate(), books::fenced);
+            if (step.applied == null) {
+                listener.followed(books);
+            } else {
+                listener.applied(step.applied);
+            }
         }
         followMigration();
         if (overruledAt == null && !isInDoubt() && now.schedule.applied(step.bytes)) {
@@ -309,7 +314,7 @@ final class LedgerMachine extends BaseStateMachine {
             // The leader decodes its own batch too, since the object may hold what the bytes do not.
             EncodedBatch encoded = EncodedBatch.read(bytes.toByteArray());
             Batch batch = encoded.batch();
-            step = new Step(batch.epoch(), bytes.size(), now.ledger.apply(batch));
+            step = take(now.ledger, batch, bytes.size());
             if (now.ledger.hasLevel(FeatureLevel.TWO)) {
                 terms = terms.withOrigin(LoggedTerms.stampOf(entry));
             }
@@ -318,14 +323,22 @@ final class LedgerMachine extends BaseStateMachine {
                 now.history.useSegments(owner());
             }
             now.history.endBatch(encoded);
-            if (step.applied != null) {
+            if (step.books != null) {
                 now.activity.applied(batch);
-                archived = step.applied.books().progress().archived();
-                clusterId = step.applied.books().estate().charter().clusterId();
+                archived = step.books.progress().archived();
+                clusterId = step.books.estate().charter().clusterId();
             }
         }
         now.trail.add(new Position(entry.getTerm(), entry.getIndex()), now.ledger);
         return step;
+    }
+
+    private Step take(Ledger ledger, Batch batch, int bytes) {
+        if (!listener.wantsOutcomes(batch.epoch())) {
+            return new Step(batch.epoch(), bytes, ledger.follow(batch), null);
+        }
+        Applied applied = ledger.apply(batch);
+        return new Step(batch.epoch(), bytes, applied == null ? null : applied.books(), applied);
     }
 
     /** Ratis calls this for the entries that are its own. */

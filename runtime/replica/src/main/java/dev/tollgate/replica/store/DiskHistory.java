@@ -1,5 +1,6 @@
 package dev.tollgate.replica.store;
 
+import dev.tollgate.ledger.DecisionCodec;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Outcome;
@@ -98,6 +99,11 @@ public final class DiskHistory implements History, AutoCloseable {
         } else if (event instanceof Event.Release release) {
             unwrittenEndings.put(release.id(), release.cause());
         }
+    }
+
+    @Override
+    public DecisionCodec codec() {
+        return new LeaseCodec();
     }
 
     /** It is asked only about leases that are held, whose segments are never left to the archive. */

@@ -1,5 +1,6 @@
 package dev.tollgate.replica.store;
 
+import org.jspecify.annotations.Nullable;
 import dev.tollgate.formats.Packer;
 import dev.tollgate.formats.RecordLayout;
 import dev.tollgate.formats.TextPool;
@@ -13,7 +14,7 @@ record PackedDecision(Query query, Decision decision) {
     private static final RecordLayout<Decision.Admission> ADMISSION = RecordLayout.of(Decision.Admission.class);
     private static final RecordLayout<Decision.Rejection> REJECTION = RecordLayout.of(Decision.Rejection.class);
 
-    void write(Packer out, TextPool.Builder pool) {
+    void write(Packer out, TextPool.@Nullable Builder pool) {
         out.usePool(pool);
         QUERY.write(out, query);
         if (decision instanceof Decision.Admission admission) {
@@ -24,7 +25,7 @@ record PackedDecision(Query query, Decision decision) {
         out.usePool(null);
     }
 
-    static PackedDecision read(Unpacker in, TextPool pool, boolean admitted) {
+    static PackedDecision read(Unpacker in, @Nullable TextPool pool, boolean admitted) {
         in.usePool(pool);
         PackedDecision read = new PackedDecision(QUERY.read(in), admitted ? ADMISSION.read(in) : REJECTION.read(in));
         in.usePool(null);

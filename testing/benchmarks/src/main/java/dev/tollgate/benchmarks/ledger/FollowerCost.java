@@ -1,5 +1,6 @@
 package dev.tollgate.benchmarks.ledger;
 
+import dev.tollgate.ledger.Tally;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.workload.Workload;
@@ -107,11 +108,12 @@ public final class FollowerCost {
             for (long made = DECISIONS_PER_BATCH; made <= decisions; made += DECISIONS_PER_BATCH) {
                 EncodedBatch encoded = EncodedBatch.read(log.take());
                 logBytes += encoded.bytes().length;
-                Applied applied = requireNonNull(ledger.apply(encoded.batch()));
+                Tally tally = requireNonNull(ledger.follow(encoded.batch())).tally();
                 history.endBatch(encoded);
                 activity.applied(encoded.batch());
-                if (made % (decisions / SPOT_CHECKS) == 0 && applied.outcomes().get(0) instanceof Outcome.Found found) {
-                    spotChecks.add(found.record().decision());
+                if (made % (decisions / SPOT_CHECKS) == 0) {
+                    Entry first = encoded.batch().entries().get(0);
+                    spotChecks.add(first instanceof Entry.Admit admit ? admit.decision() : ((Entry.Reject) first).decision());
                 }
                 if (archive != null && made == decisions) {
                     archive.finish();
@@ -128,8 +130,8 @@ public final class FollowerCost {
                             .thenApply(saved -> (System.nanoTime() - start) / 1_000_000);
                 }
                 if (made % REPORT_EVERY == 0) {
-                    if (applied.books().tally().admitted()
-                                    + applied.books().tally().rejected()
+                    if (tally.admitted()
+                                    + tally.rejected()
                             != made) {
                         throw new IllegalStateException("The leases do not fit. Hold fewer.");
                     }

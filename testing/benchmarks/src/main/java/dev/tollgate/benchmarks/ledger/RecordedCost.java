@@ -86,7 +86,7 @@ public final class RecordedCost {
 
     private static void apply(byte[] bytes, Ledger ledger, DiskHistory history, Activity activity) {
         EncodedBatch encoded = EncodedBatch.read(bytes.clone());
-        ledger.apply(encoded.batch());
+        ledger.follow(encoded.batch());
         history.endBatch(encoded);
         activity.applied(encoded.batch());
         ledger.digest();

@@ -18,9 +18,10 @@ final class Differences {
     /** Wiring, caches, what only one batch reports, and the prices' notes, on which no decision's safety rests. */
     private static final Set<String> SKIPPED = Set.of("""
             Ledger.handlers Ledger.note Ledger.notedAtMs Applied.notes EventWriter.time EventWriter.history
-            LeaseManager.history QueryManager.history LevelTwoPromises.history LeaseManager.released LeaseManager.changed
-            LeaseManager.newlyReplaced Held.decided Lapses.expire BatchDatedSpending.day BatchDatedSpending.dayJustBefore
-            Leases.touched Held.touched LedgerView.estate Totals.lastCopy Totals.changed""".split("\\s+"));
+            LeaseManager.history Ledger.history LevelTwoPromises.history LeaseManager.released LeaseManager.changed
+            LeaseManager.newlyReplaced Lapses.expire BatchDatedSpending.day BatchDatedSpending.dayJustBefore
+            Leases.touched Held.touched LedgerView.estate Totals.lastCopy Totals.changed LeaseManager.reports
+            LeaseManager.decisions Held.decided Held.packed Held.submitter Held.ownTransferMs Held.keptAtMs""".split("\\s+"));
 
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
         @Override

@@ -1,0 +1,94 @@
+package dev.tollgate.ledger;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tollgate.model.Holder;
+import dev.tollgate.model.Query;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps each live lease's query and decision at hand. They are some thirty objects, which the collector would copy again and
+ * again while the replica stands still. So once a lease has lasted a little, they become one array. What a renewal or an ending
+ * needs of the query is kept beside that, so that a follower never unpacks it.
+ *
+ * <p>It is only a cache of the history. No result depends on the form that a lease has.
+ */
+final class HeldDecisions {
+    /** A lease that ends sooner is not worth the packing. */
+    static final long UNPACKED_MS = 500;
+
+    static final int MOST_UNPACKED = 16_384;
+
+    /** A leader unpacks for each answer, and a small request about a huge query must not cost much. */
+    static final int MOST_PACKED_BYTES = 8 << 10;
+
+    private final History history;
+    private final Leases leases;
+    private final @Nullable DecisionCodec codec;
+
+    /** The oldest first. Some may have ended. */
+    private final Queue<Leases.Held> unpacked = new ArrayDeque<>();
+
+    HeldDecisions(History history, Leases leases) {
+        this.history = history;
+        this.leases = leases;
+        codec = history.codec();
+    }
+
+    void keep(Leases.Held held, Decided admitted) {
+        Query query = requireNonNull(admitted.query());
+        held.decided = admitted;
+        held.submitter = query.labels().get(Holder.LABEL);
+        held.ownTransferMs = Transfer.lengthMsOf(query);
+        held.keptAtMs = leases.clockMs();
+        if (codec != null) {
+            unpacked.add(held);
+        }
+    }
+
+    Decided of(Leases.Held held) {
+        recall(held);
+        return held.packed == null
+                ? requireNonNull(held.decided)
+                : requireNonNull(codec).unpack(held.packed);
+    }
+
+    /** The query's {@link Holder} label. */
+    @Nullable
+    String submitterOf(Leases.Held held) {
+        recall(held);
+        return held.submitter;
+    }
+
+    /** How long its data takes to move at the query's own rate. */
+    long ownTransferMsOf(Leases.Held held) {
+        recall(held);
+        return held.ownTransferMs;
+    }
+
+    /** A checkpoint does not hold the queries. */
+    private void recall(Leases.Held held) {
+        if (held.decided == null && held.packed == null) {
+            keep(held, requireNonNull(history.find(held.id), "the history lacks a live admission"));
+        }
+    }
+
+    /** Call it after {@link Leases#endBatch}, which takes the decision from each lease that has ended. */
+    void packTheOld() {
+        for (Leases.Held oldest; (oldest = unpacked.peek()) != null; unpacked.remove()) {
+            if (oldest.decided == null) {
+                continue;
+            }
+            if (unpacked.size() <= MOST_UNPACKED && leases.clockMs() - oldest.keptAtMs < UNPACKED_MS) {
+                return;
+            }
+            byte[] packed = requireNonNull(codec).pack(oldest.decided);
+            if (packed.length <= MOST_PACKED_BYTES) {
+                oldest.packed = packed;
+                oldest.decided = null;
+            }
+        }
+    }
+}
