@@ -13,12 +13,16 @@ final class Absences {
 
     private final AtomicReferenceArray<@Nullable Object> slots = new AtomicReferenceArray<>(SLOTS);
 
+    /** Only RocksDB's tables need this. Without them, it should not cost each decision a miss of the processor's cache. */
+    private volatile boolean used;
+
     boolean contains(String id) {
-        return id.equals(slots.get(slot(id)));
+        return used && id.equals(slots.get(slot(id)));
     }
 
     /** The slot is claimed before the search, so that a decision during the search takes it back. */
     void addIf(String id, Predicate<String> absent) {
+        used = true;
         Object claim = new Object();
         slots.set(slot(id), claim);
         if (absent.test(id)) {
@@ -28,7 +32,9 @@ final class Absences {
 
     /** Call it once a search would find the decision. */
     void remove(String id) {
-        slots.set(slot(id), null);
+        if (used) {
+            slots.set(slot(id), null);
+        }
     }
 
     private static int slot(String id) {

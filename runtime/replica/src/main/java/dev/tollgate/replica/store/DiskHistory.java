@@ -1,5 +1,12 @@
 package dev.tollgate.replica.store;
 
+import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.Batch;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
+import java.util.HashSet;
+import java.util.Set;
 import dev.tollgate.ledger.DecisionCodec;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.History;
@@ -44,6 +51,14 @@ public final class DiskHistory implements History, AutoCloseable {
     private static final int MAX_UNWRITTEN_BYTES =
             (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 16);
 
+    /** Waking the writer costs as much as writing twenty events, so they gather until there are so many, or for so long. */
+    private static final int EVENTS_WORTH_WAKING = 1024;
+
+    private static final long LONGEST_GATHERING_MS = 100;
+
+    /** One batch's events, and the {@link #room} that they take. */
+    private record Ended(List<Event> events, @Nullable EncodedBatch source, @Nullable HistoryOwner owner, int permits) {}
+
     @FunctionalInterface
     private interface Access<T> {
         T on(WorkingCopy copy) throws RocksDBException, IOException;
@@ -56,7 +71,7 @@ public final class DiskHistory implements History, AutoCloseable {
 
     private final long segmentBytes;
     private final Consumer<Throwable> onFault;
-    private final ExecutorService writer = Executors.newSingleThreadExecutor(Threads.named("history-writer"));
+    private final ScheduledThreadPoolExecutor writer = new ScheduledThreadPoolExecutor(1, Threads.named("history-writer"));
     private final ExecutorService publisher = Executors.newSingleThreadExecutor(Threads.named("history-publisher"));
     private final Semaphore room = new Semaphore(MAX_UNWRITTEN_BYTES);
     private final Map<String, Decided> unwrittenDecisions = new ConcurrentHashMap<>();
@@ -65,6 +80,16 @@ public final class DiskHistory implements History, AutoCloseable {
     private final ReadWriteLock closing = new ReentrantReadWriteLock();
     private volatile boolean usable = true;
     private volatile WorkingCopy copy;
+
+    /** Batches that the writer has yet to be given. This object's monitor guards them, and the two fields below. */
+    private List<Ended> gathered = new ArrayList<>();
+
+    private int gatheredEvents;
+    private boolean isHandOverScheduled;
+
+    /** Only the thread that appends uses it. */
+    private Set<String> surelyNew = new HashSet<>();
+
     private List<Event> page = new ArrayList<>();
     private @Nullable HistoryOwner owner;
     private volatile long archivedSeq;
@@ -78,6 +103,7 @@ public final class DiskHistory implements History, AutoCloseable {
             throws IOException {
         this.segmentBytes = segmentBytes;
         this.onFault = onFault;
+        writer.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         Folders.delete(folder);
         copy = new WorkingCopy(folder.resolve("a"), from, segmentBytes, onFault);
     }
@@ -91,14 +117,39 @@ public final class DiskHistory implements History, AutoCloseable {
     public void append(Event event) {
         page.add(event);
         if (event instanceof Event.Admit admit) {
-            unwrittenDecisions.put(admit.id(), new Decided(admit.query(), admit.decision(), null));
-            absences.remove(admit.id());
+            decided(admit.id(), new Decided(admit.query(), admit.decision(), null));
         } else if (event instanceof Event.Reject reject) {
-            unwrittenDecisions.put(reject.id(), new Decided(reject.query(), reject.decision(), null));
-            absences.remove(reject.id());
+            decided(reject.id(), new Decided(reject.query(), reject.decision(), null));
         } else if (event instanceof Event.Release release) {
             unwrittenEndings.put(release.id(), release.cause());
         }
+    }
+
+    private void decided(String id, Decided decided) {
+        unwrittenDecisions.put(id, decided);
+        absences.remove(id);
+        surelyNew.remove(id);
+    }
+
+    /** Each look-up misses the processor's cache in every run of the index. Those of a whole batch can wait side by side. */
+    @Override
+    public void lookAhead(Batch batch) {
+        List<String> ids = new ArrayList<>();
+        for (Entry entry : batch.entries()) {
+            String id = entry instanceof Entry.Admit admit
+                    ? admit.query().id()
+                    : entry instanceof Entry.Reject reject ? reject.decision().id() : null;
+            // In the same order as find.
+            if (id != null && !unwrittenDecisions.containsKey(id)) {
+                ids.add(id);
+            }
+        }
+        surelyNew = ids.isEmpty() ? new HashSet<>() : use(open -> open.surelyNew(ids));
+    }
+
+    @Override
+    public boolean isSurelyNew(String id) {
+        return surelyNew.contains(id);
     }
 
     @Override
@@ -131,16 +182,49 @@ public final class DiskHistory implements History, AutoCloseable {
             bytes += Footprint.of(event);
         }
         int permits = (int) Math.min(bytes, MAX_UNWRITTEN_BYTES);
-        room.acquireUninterruptibly(permits);
-        HistoryOwner ofSegments = owner;
-        CompletableFuture<?> unused = inTurn(open -> {
-                    open.write(full, source, ofSegments);
-                    return written(full);
-                })
-                .whenComplete((done, fault) -> room.release(permits));
+        if (!room.tryAcquire(permits)) {
+            handOver();
+            room.acquireUninterruptibly(permits);
+        }
+        gather(new Ended(full, source, owner, permits));
     }
 
-    private List<Event> written(List<Event> events) {
+    private synchronized void gather(Ended batch) {
+        gathered.add(batch);
+        gatheredEvents += batch.events.size();
+        if (gatheredEvents >= EVENTS_WORTH_WAKING) {
+            handOver();
+        } else if (!isHandOverScheduled) {
+            isHandOverScheduled = true;
+            Future<?> unused = writer.schedule(this::handOverWhenDue, LONGEST_GATHERING_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private synchronized void handOverWhenDue() {
+        isHandOverScheduled = false;
+        handOver();
+    }
+
+    private synchronized void handOver() {
+        if (gathered.isEmpty()) {
+            return;
+        }
+        List<Ended> batches = gathered;
+        gathered = new ArrayList<>();
+        gatheredEvents = 0;
+        CompletableFuture<?> unused = CompletableFuture.supplyAsync(() -> use(open -> write(batches, open)), writer)
+                .whenComplete((done, fault) -> batches.forEach(batch -> room.release(batch.permits)));
+    }
+
+    private boolean write(List<Ended> batches, WorkingCopy open) throws IOException, RocksDBException {
+        for (Ended batch : batches) {
+            open.write(batch.events, batch.source, batch.owner);
+            written(batch.events);
+        }
+        return true;
+    }
+
+    private void written(List<Event> events) {
         for (Event event : events) {
             if (event instanceof Event.Admit admit) {
                 unwrittenDecisions.remove(admit.id());
@@ -150,7 +234,6 @@ public final class DiskHistory implements History, AutoCloseable {
                 unwrittenEndings.remove(release.id());
             }
         }
-        return events;
     }
 
     /** It looks in the reverse of the order in which the writer moves things, and so misses nothing. */
@@ -282,6 +365,7 @@ public final class DiskHistory implements History, AutoCloseable {
      * what was appended. False if those events cannot be read, and then nothing has changed.
      */
     public boolean rebase(Checkpoint good) {
+        handOver();
         return CompletableFuture.supplyAsync(() -> rebaseInTurn(good), writer).join();
     }
 
@@ -320,7 +404,9 @@ public final class DiskHistory implements History, AutoCloseable {
         }
     }
 
-    private <T> CompletableFuture<T> inTurn(Access<T> access) {
+    /** After every batch that has ended, and before any that has not. */
+    private synchronized <T> CompletableFuture<T> inTurn(Access<T> access) {
+        handOver();
         return CompletableFuture.supplyAsync(() -> use(access), writer);
     }
 

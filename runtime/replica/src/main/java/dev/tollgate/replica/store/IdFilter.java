@@ -72,6 +72,10 @@ final class IdFilter implements AutoCloseable {
         return missing == 0 || !isSound(line);
     }
 
+    long touch(IdKey key) {
+        return word(lineOf(key.high(), lines), 0);
+    }
+
     boolean isSound(long line) {
         long sum = check(salt, line);
         for (int word = 0; word < WORDS; word++) {

@@ -1,5 +1,6 @@
 package dev.tollgate.replica.store;
 
+import java.util.Arrays;
 import dev.tollgate.model.Event;
 import java.io.Closeable;
 import java.io.IOException;
@@ -36,6 +37,9 @@ final class IdIndex implements Closeable {
     /** So that look-ups stay quick at a replica that takes long to match its leader. */
     private static final int MOST_RUNS_HELD = 100;
 
+    /** Their lines of every filter stay in the processor's cache. */
+    private static final int KEYS_AT_ONCE = 32;
+
     private final Path folder;
     private final HistoryOwner owner;
     private final Consumer<Throwable> onFault;
@@ -63,18 +67,43 @@ final class IdIndex implements Closeable {
     }
 
     long get(String id) throws IOException {
-        IdKey key = IdKey.of(id);
+        return getAll(List.of(id))[0];
+    }
+
+    long[] getAll(List<String> ids) throws IOException {
+        IdKey[] keys = new IdKey[ids.size()];
+        Arrays.setAll(keys, at -> IdKey.of(ids.get(at)));
+        long[] states = new long[keys.length];
+        for (int from = 0; from < keys.length; from += KEYS_AT_ONCE) {
+            get(keys, from, Math.min(keys.length, from + KEYS_AT_ONCE), states);
+        }
+        return states;
+    }
+
+    private void get(IdKey[] keys, int from, int to, long[] states) throws IOException {
         lock.readLock().lock();
         try {
             if (closed) {
                 throw new IllegalStateException("The index is closed.");
             }
             List<IdRun> all = runs;
-            long state = recent.get(key);
-            for (int at = all.size() - 1; at >= 0 && !IdState.isComplete(state); at--) {
-                state = IdState.combine(state, all.get(at).get(key));
+            // Java has no prefetch. These loads depend on nothing, so the processor waits for many of them at once.
+            for (int key = from; key < to; key++) {
+                states[key] = recent.touch(keys[key]);
             }
-            return state;
+            for (int at = 0; at < all.size(); at++) {
+                IdRun run = all.get(at);
+                for (int key = from; key < to; key++) {
+                    states[key] += run.touch(keys[key]);
+                }
+            }
+            for (int key = from; key < to; key++) {
+                long state = recent.get(keys[key]);
+                for (int at = all.size() - 1; at >= 0 && !IdState.isComplete(state); at--) {
+                    state = IdState.combine(state, all.get(at).get(keys[key]));
+                }
+                states[key] = state;
+            }
         } finally {
             lock.readLock().unlock();
         }

@@ -80,6 +80,11 @@ final class IdRun implements Closeable {
         return filter.mayHave(key) ? search(key) : IdState.UNKNOWN;
     }
 
+    /** Brings what {@link #get} reads first into the processor's cache. The result means nothing. */
+    long touch(IdKey key) {
+        return filter.touch(key);
+    }
+
     private long search(IdKey key) throws IOException {
         byte[] bytes = new byte[PAGE_BYTES];
         long first = 0;

@@ -75,12 +75,21 @@ final class IdTable {
         return slots[placeOf(key.high(), key.low()) + 2];
     }
 
+    /** See {@link IdRun#touch}. */
+    long touch(IdKey key) {
+        return slots[firstPlaceOf(key.high()) + 2];
+    }
+
+    private int firstPlaceOf(long high) {
+        return WIDTH * (int) ((high * spread) >>> Long.numberOfLeadingZeros(capacity() - 1L));
+    }
+
     private int capacity() {
         return slots.length / WIDTH;
     }
 
     private int placeOf(long high, long low) {
-        int at = WIDTH * (int) ((high * spread) >>> Long.numberOfLeadingZeros(capacity() - 1L));
+        int at = firstPlaceOf(high);
         while (slots[at + 2] != IdState.UNKNOWN && (slots[at] != high || slots[at + 1] != low)) {
             at = at + WIDTH == slots.length ? 0 : at + WIDTH;
         }

@@ -174,6 +174,17 @@ final class SegmentStore implements Closeable {
         return index.get(id);
     }
 
+    Set<String> unknownAmong(List<String> ids) throws IOException {
+        long[] states = index.getAll(ids);
+        Set<String> unknown = new HashSet<>(2 * ids.size());
+        for (int at = 0; at < states.length; at++) {
+            if (states[at] == IdState.UNKNOWN) {
+                unknown.add(ids.get(at));
+            }
+        }
+        return unknown;
+    }
+
     List<ArchivedId> archivedLike(String id) throws IOException {
         return hashes.matches(id);
     }

@@ -1,5 +1,7 @@
 package dev.tollgate.replica.store;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.ledger.Decided;
@@ -211,6 +213,12 @@ final class WorkingCopy implements Closeable {
             }
             return Optional.ofNullable(old.peek(id));
         });
+    }
+
+    /** Those of the IDs that have no decision. None while there are tables. */
+    Set<String> surelyNew(List<String> ids) throws IOException {
+        SegmentStore store = segments;
+        return store == null || tables != null ? new HashSet<>() : store.unknownAmong(ids);
     }
 
     private long stateOf(String id) throws IOException {
