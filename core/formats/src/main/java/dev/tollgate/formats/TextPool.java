@@ -1,5 +1,6 @@
 package dev.tollgate.formats;
 
+import java.util.List;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,7 +16,8 @@ public final class TextPool {
 
     private final byte[] bytes;
     private final int[] starts;
-    private final Unpacker.@Nullable Name[] names;
+    private final @Nullable String[] texts;
+    private final @Nullable List<?>[] alone;
 
     /** Reads what {@link Builder#toBytes} gave. */
     public TextPool(byte[] bytes) {
@@ -29,17 +31,31 @@ public final class TextPool {
             found[count++] = in.position();
         }
         starts = found;
-        names = new Unpacker.Name[count];
+        texts = new String[count];
+        alone = new List<?>[count];
     }
 
-    Unpacker.Name get(long number) {
-        int index = (int) Objects.checkIndex(number, names.length);
-        Unpacker.Name name = names[index];
-        if (name == null) {
-            name = new Unpacker(bytes, starts[index]).shared();
-            names[index] = name;
+    /** Pages share no texts: finding a shared one misses the processor's cache, which takes longer than making another. */
+    String text(long number) {
+        int index = (int) Objects.checkIndex(number, texts.length);
+        String text = texts[index];
+        if (text == null) {
+            text = new Unpacker(bytes, starts[index]).text();
+            texts[index] = text;
         }
-        return name;
+        return text;
+    }
+
+    /** The list of just that text. */
+    @SuppressWarnings("unchecked")
+    List<String> alone(long number) {
+        String text = text(number);
+        List<?> list = alone[(int) number];
+        if (list == null) {
+            list = List.of(text);
+            alone[(int) number] = list;
+        }
+        return (List<String>) list;
     }
 
     /** Numbers texts in the order in which they first come. */

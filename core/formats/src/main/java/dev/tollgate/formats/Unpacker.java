@@ -23,7 +23,7 @@ public final class Unpacker {
     private static final int[] RECENT_HASHES = new int[RECENT_NAMES.length];
 
     @SuppressWarnings("ArrayRecordComponent")
-    record Name(byte[] utf8, String text, List<String> alone) {
+    private record Name(byte[] utf8, String text, List<String> alone) {
         static Name of(byte[] utf8) {
             String text = new String(utf8, StandardCharsets.UTF_8);
             return new Name(utf8, text, List.of(text));
@@ -106,30 +106,23 @@ public final class Unpacker {
     }
 
     String pooledText() {
-        Name name = pooled();
-        return name == null ? text() : name.text();
+        long number = pool == null ? 0 : count();
+        return pool == null || number == 0 ? text() : pool.text(number - 1);
     }
 
     List<String> pooledTexts() {
         int size = size();
         if (size == 1) {
-            Name name = pooled();
-            return name == null ? List.of(text()) : name.alone();
+            long number = pool == null ? 0 : count();
+            return pool == null || number == 0 ? List.of(text()) : pool.alone(number - 1);
+        } else if (size == 2) {
+            return List.of(pooledText(), pooledText());
         }
         String[] texts = new String[size];
         for (int index = 0; index < size; index++) {
             texts[index] = pooledText();
         }
         return List.of(texts);
-    }
-
-    /** Null if the text itself follows. */
-    private @Nullable Name pooled() {
-        if (pool == null) {
-            return null;
-        }
-        long number = count();
-        return number == 0 ? null : pool.get(number - 1);
     }
 
     private String key() {
@@ -194,7 +187,7 @@ public final class Unpacker {
         return flag() ? present.apply(this) : null;
     }
 
-    Name shared() {
+    private Name shared() {
         int length = size();
         int start = at;
         int hash = 0;
