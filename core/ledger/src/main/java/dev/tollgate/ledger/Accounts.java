@@ -169,9 +169,7 @@ final class Accounts {
             if (more > spare(index) && !takesNothingNew) {
                 return resource.name() + " has no room";
             }
-            if (isPastItsPeriod(resource)
-                    && reserved.get(index) + claims.amounts()[i]
-                            > loans.openShare(index)) {
+            if (isPastItsPeriod(resource) && reserved.get(index) + claims.amounts()[i] > loans.openShare(index)) {
                 return "the loan of " + resource.name() + " was for an earlier period";
             }
         }

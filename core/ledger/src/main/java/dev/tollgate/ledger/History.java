@@ -1,11 +1,11 @@
 package dev.tollgate.ledger;
 
-import org.jspecify.annotations.Nullable;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Event;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** Where the ledger keeps its events for ever. {@link #find} follows from the admit, reject and release events. */
 public interface History extends Decisions {

@@ -1,14 +1,12 @@
 package dev.tollgate.ledger;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Lease;
+import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -30,11 +30,7 @@ final class QueryManager {
     private final SpareBook spare;
     private final CoreHourTabs coreHours;
 
-    QueryManager(
-            Snapshot.QuerySection stored,
-            EventWriter events,
-            Accounts accounts,
-            LeaseManager leaseManager) {
+    QueryManager(Snapshot.QuerySection stored, EventWriter events, Accounts accounts, LeaseManager leaseManager) {
         this.events = events;
         this.accounts = accounts;
         this.leaseManager = leaseManager;

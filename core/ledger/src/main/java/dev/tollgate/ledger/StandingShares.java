@@ -1,9 +1,9 @@
 package dev.tollgate.ledger;
 
-import java.util.BitSet;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,7 +1,7 @@
 package dev.tollgate.model;
 
-import java.util.List;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,5 @@
 package dev.tollgate.replica.activity;
 
-import dev.tollgate.ledger.DecisionCodec;
-import dev.tollgate.model.Amounts;
 import static dev.tollgate.model.ActivityView.OTHER_TENANTS;
 import static dev.tollgate.model.ActivityView.SLOTS;
 import static dev.tollgate.model.ActivityView.SLOT_MS;
@@ -10,11 +8,13 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.admission.requests.MemoryBudget;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.DecisionCodec;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ActivityView;
+import dev.tollgate.model.Amounts;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;

@@ -1,10 +1,10 @@
 package dev.tollgate.replica.raft;
 
-import dev.tollgate.ledger.LedgerView;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
+import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.CapacityView;

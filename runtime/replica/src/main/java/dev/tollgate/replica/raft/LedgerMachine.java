@@ -1,12 +1,12 @@
 package dev.tollgate.replica.raft;
 
-import dev.tollgate.ledger.LedgerView;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
+import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.OldLog;
 import dev.tollgate.ledger.RecoveredRaises;
 import dev.tollgate.ledger.Snapshot;
@@ -97,7 +97,11 @@ final class LedgerMachine extends BaseStateMachine {
             Proposal.Joiner pieces) {}
 
     /** What a batch gave. {@code books} is null if it was out of turn, and {@code applied} also if another replica leads. */
-    private record Step(long epoch, int bytes, @Nullable LedgerView books, @Nullable Applied applied) {}
+    private record Step(
+            long epoch,
+            int bytes,
+            @Nullable LedgerView books,
+            @Nullable Applied applied) {}
 
     LedgerMachine(
             DataFolder data,

@@ -1,14 +1,9 @@
 package dev.tollgate.replica.store;
 
-import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Batch;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Future;
-import java.util.HashSet;
-import java.util.Set;
-import dev.tollgate.ledger.DecisionCodec;
 import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.DecisionCodec;
+import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot;
@@ -21,14 +16,19 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
@@ -57,7 +57,11 @@ public final class DiskHistory implements History, AutoCloseable {
     private static final long LONGEST_GATHERING_MS = 100;
 
     /** One batch's events, and the {@link #room} that they take. */
-    private record Ended(List<Event> events, @Nullable EncodedBatch source, @Nullable HistoryOwner owner, int permits) {}
+    private record Ended(
+            List<Event> events,
+            @Nullable EncodedBatch source,
+            @Nullable HistoryOwner owner,
+            int permits) {}
 
     @FunctionalInterface
     private interface Access<T> {
@@ -71,7 +75,8 @@ public final class DiskHistory implements History, AutoCloseable {
 
     private final long segmentBytes;
     private final Consumer<Throwable> onFault;
-    private final ScheduledThreadPoolExecutor writer = new ScheduledThreadPoolExecutor(1, Threads.named("history-writer"));
+    private final ScheduledThreadPoolExecutor writer =
+            new ScheduledThreadPoolExecutor(1, Threads.named("history-writer"));
     private final ExecutorService publisher = Executors.newSingleThreadExecutor(Threads.named("history-publisher"));
     private final Semaphore room = new Semaphore(MAX_UNWRITTEN_BYTES);
     private final Map<String, Decided> unwrittenDecisions = new ConcurrentHashMap<>();

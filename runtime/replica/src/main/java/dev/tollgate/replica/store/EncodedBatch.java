@@ -49,9 +49,9 @@ public final class EncodedBatch {
             new Plain<>(Entry.Cancel.class),
             new Plain<>(Entry.Pin.class),
             new Plain<>(Entry.Tick.class),
- new Plain<>(Entry.Lent.class),
- new Plain<>(Entry.Returned.class),
- new Plain<>(Entry.RenewGroup.class));
+            new Plain<>(Entry.Lent.class),
+            new Plain<>(Entry.Returned.class),
+            new Plain<>(Entry.RenewGroup.class));
 
     private record Plain<T extends Record & Entry>(Class<T> type, RecordLayout<T> layout) {
         Plain(Class<T> type) {

@@ -1,11 +1,11 @@
 package dev.tollgate.replica.store;
 
-import java.util.Arrays;
 import dev.tollgate.model.Event;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.tollgate.replica.store;
 
-import org.jspecify.annotations.Nullable;
 import dev.tollgate.formats.Packer;
 import dev.tollgate.formats.RecordLayout;
 import dev.tollgate.formats.TextPool;
 import dev.tollgate.formats.Unpacker;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Query;
+import org.jspecify.annotations.Nullable;
 
 /** A query and its decision, in the bytes that the log and the history share. A stored format. */
 record PackedDecision(Query query, Decision decision) {

@@ -1,9 +1,13 @@
 package dev.tollgate.replica.store;
 
+import org.junit.jupiter.api.Timeout;
+import dev.tollgate.testing.RandomRecords;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Decision;
@@ -24,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
@@ -70,8 +75,14 @@ class DiskHistoryTest {
                     history.expect("q" + random.nextInt(400));
                     assertThat(history.find(id)).isEqualTo(expected.find(id));
                     assertThat(history.peek(id)).isEqualTo(expected.peek(id));
+                    history.lookAhead(admitting(List.of(id, "q" + step)));
+                    if (eventsInTables == 0 && start > 1) {
+                        assertThat(history.isSurelyNew(id)).isEqualTo(expected.find(id) == null);
+                    }
                     next(id, expected, random)
                             .ifPresent(event -> List.of(history, expected).forEach(h -> h.append(event)));
+                    assertThat(List.of(id, "q" + step))
+                            .noneMatch(asked -> history.isSurelyNew(asked) && expected.find(asked) != null);
                     if (random.nextInt(5) == 0) {
                         history.endBatch();
                     }
@@ -90,6 +101,44 @@ class DiskHistoryTest {
             }
         }
         Folders.delete(data.root());
+    }
+
+    private static Batch admitting(List<String> ids) {
+        return new Batch(
+                1,
+                1,
+                0,
+                ids.stream()
+                        .<Entry>map(id -> new Entry.Admit(Samples.query(id), Samples.admission(id)))
+                        .toList());
+    }
+
+    @Test
+    @Timeout(60)
+    void aLoneBatchIsWrittenThoughNobodyAsksAndALongOneIsLookedUpWhole(@TempDir Path root) throws Exception {
+        try (DiskHistory history = new DiskHistory(root.resolve("history"), null, DiskHistoryTest::fail)) {
+            history.useSegments(Histories.OWNER);
+            List<String> ids =
+                    IntStream.range(0, 200).mapToObj(number -> "q" + number).toList();
+            for (int seq = 1; seq <= 100; seq++) {
+                String id = ids.get(2 * seq - 1);
+                history.append(new Event.Admit(seq, Instant.EPOCH, id, Samples.query(id), Samples.admission(id)));
+                history.endBatch();
+                while (seq % 50 == 0 && history.admission(id) == null) {
+                    Thread.sleep(1);
+                }
+            }
+            history.lookAhead(admitting(ids));
+            assertThat(ids).allMatch(id -> history.isSurelyNew(id) == (ids.indexOf(id) % 2 == 0));
+        }
+    }
+
+    @Property(tries = 100, seed = "1")
+    void everyFieldOfALiveLeaseComesBack(@ForAll long seed) {
+        Entry.Admit admit = new RandomRecords(seed).next(Entry.Admit.class);
+        Decided admitted = new Decided(admit.query(), admit.decision(), null);
+        LeaseCodec codec = new LeaseCodec();
+        assertThat(codec.unpack(codec.pack(admitted))).isEqualTo(admitted);
     }
 
     private static Optional<Event> next(String id, MemoryHistory history, Random random) {

@@ -39,7 +39,10 @@ public class EncodedBatchTest {
             Entry.Read.class,
             Entry.Cancel.class,
             Entry.Pin.class,
-            Entry.Tick.class, Entry.Lent.class, Entry.Returned.class, Entry.RenewGroup.class);
+            Entry.Tick.class,
+            Entry.Lent.class,
+            Entry.Returned.class,
+            Entry.RenewGroup.class);
 
     public record Before(String name) {}
 

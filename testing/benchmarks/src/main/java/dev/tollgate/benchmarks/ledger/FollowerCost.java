@@ -1,16 +1,14 @@
 package dev.tollgate.benchmarks.ledger;
 
-import dev.tollgate.ledger.Tally;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.workload.Workload;
-import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Decisions;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
-import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.ledger.Tally;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.CellLayout;
 import dev.tollgate.model.ClusterConfig;
@@ -38,14 +36,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Random;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -113,7 +108,8 @@ public final class FollowerCost {
                 activity.applied(encoded.batch());
                 if (made % (decisions / SPOT_CHECKS) == 0) {
                     Entry first = encoded.batch().entries().get(0);
-                    spotChecks.add(first instanceof Entry.Admit admit ? admit.decision() : ((Entry.Reject) first).decision());
+                    spotChecks.add(
+                            first instanceof Entry.Admit admit ? admit.decision() : ((Entry.Reject) first).decision());
                 }
                 if (archive != null && made == decisions) {
                     archive.finish();
@@ -130,14 +126,16 @@ public final class FollowerCost {
                             .thenApply(saved -> (System.nanoTime() - start) / 1_000_000);
                 }
                 if (made % REPORT_EVERY == 0) {
-                    if (tally.admitted()
-                                    + tally.rejected()
-                            != made) {
+                    if (tally.admitted() + tally.rejected() != made) {
                         throw new IllegalStateException("The leases do not fit. Hold fewer.");
                     }
                     System.out.printf(
                             "%d million: checkpoint %d ms, log %d B, other writes %d B, %s%n",
-                            made / REPORT_EVERY, savedMs.join(), logBytes / made, writtenBytes() / made, threads.each(REPORT_EVERY));
+                            made / REPORT_EVERY,
+                            savedMs.join(),
+                            logBytes / made,
+                            writtenBytes() / made,
+                            threads.each(REPORT_EVERY));
                 }
             }
         }

@@ -1,6 +1,8 @@
 package dev.tollgate.simulation.invariants;
 
+import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.Decided;
+import dev.tollgate.ledger.DecisionCodec;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.model.Event;
@@ -13,6 +15,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A history on the heap that can forget the IDs which the archive has, as a replica's does. */
 public final class ForgetfulHistory implements History {
+    private static final DecisionCodec CODEC = new DecisionCodec() {
+        @Override
+        public byte[] pack(Decided admitted) {
+            return Binary.encode(admitted);
+        }
+
+        @Override
+        public Decided unpack(byte[] packed) {
+            return Binary.decode(packed, Decided.class);
+        }
+    };
+
     private final MemoryHistory all = new MemoryHistory();
     private final Map<String, Long> endedAt = new HashMap<>();
     private long archivedSeq;
@@ -40,6 +54,11 @@ public final class ForgetfulHistory implements History {
     @Override
     public List<Event> eventsBackFrom(long seq, int limit) {
         return all.eventsBackFrom(seq, limit);
+    }
+
+    @Override
+    public DecisionCodec codec() {
+        return CODEC;
     }
 
     public List<Event> events() {

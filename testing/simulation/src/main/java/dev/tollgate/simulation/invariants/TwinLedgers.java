@@ -14,8 +14,9 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Two more replicas of a running ledger. One has decoded the whole log. The other is restored again and again from a stored
- * snapshot and stored events. Both must give what the running one gives. Their private fields are compared too, which
+ * Three more replicas of a running ledger. One has decoded the whole log. Another is restored again and again from a stored
+ * snapshot and stored events. Both must give what the running one gives. The third makes no answers, as a replica that does not lead.
+ * Their private fields are compared too, which
  * finds a difference long before it changes an answer.
  *
  * <p>Replicas forget archived IDs in their own time. The restored one does so at once, as the running one does. The follower
@@ -32,6 +33,7 @@ public final class TwinLedgers {
     private final List<Event> freshEvents = new ArrayList<>();
     private final List<Event> storedEvents = new ArrayList<>();
     private final Twin follower;
+    private final Twin silent;
     private Twin restored;
     private int busyBatches;
 
@@ -43,6 +45,7 @@ public final class TwinLedgers {
         this.restoreEvery = restoreEvery;
         this.restoring = restoring;
         follower = twin("a follower", founding);
+        silent = twin("a follower that makes no answers", founding);
         restored = twin("a restored replica", founding);
     }
 
@@ -60,17 +63,27 @@ public final class TwinLedgers {
         long digest = running.digest();
         long archivedSeq = applied.books().progress().archivedSeq();
         List<String> found = new ArrayList<>();
-        for (Twin twin : List.of(follower, restored)) {
-            boolean knowsTheSameIds = archivedSeq == 0 || twin.equals(restored);
+        for (Twin twin : List.of(follower, restored, silent)) {
+            boolean answersAlike = !twin.equals(silent) && (archivedSeq == 0 || twin.equals(restored));
             List<Event> events = twin.history.events();
             int before = events.size();
-            Applied its = requireNonNull(twin.ledger.apply(decoded));
-            if (knowsTheSameIds) {
-                compare(twin, "outcomes", applied.outcomes(), its.outcomes(), found);
+            Applied its = null;
+            if (twin.equals(silent)) {
+                requireNonNull(twin.ledger.follow(decoded));
+            } else {
+                its = requireNonNull(twin.ledger.apply(decoded));
+            }
+            if (answersAlike) {
+                compare(
+                        twin,
+                        "outcomes",
+                        applied.outcomes(),
+                        requireNonNull(its).outcomes(),
+                        found);
             }
             compare(twin, "events", freshEvents, events.subList(before, events.size()), found);
             compare(twin, "digest", digest, twin.ledger.digest(), found);
-            if (due && knowsTheSameIds) {
+            if (due && answersAlike) {
                 compare(twin, "result", applied, its, found);
             }
             if (due) {
