@@ -1,5 +1,6 @@
 package dev.tollgate.formats;
 
+import dev.tollgate.model.InvalidInputException;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
@@ -20,11 +21,11 @@ public final class RecordLayout<T extends Record> {
             Map.of(boolean.class, false, int.class, 0, long.class, 0L, double.class, 0.0);
 
     private final Class<T> type;
-    private final int skipped;
-    private final MethodHandle constructor;
-    private final MethodHandle[] accessors;
-    private final FieldCodec[] codecs;
-    private final @Nullable Object[] zeros;
+    private final RecordHandles.Field[] fields;
+
+    // Each is made at its first use, which many processes never come to. Threads that race make equal ones.
+    private @Nullable MethodHandle reader;
+    private @Nullable MethodHandle writer;
 
     public static <T extends Record> RecordLayout<T> of(Class<T> type) {
         return without(type);
@@ -49,24 +50,16 @@ public final class RecordLayout<T extends Record> {
 
     private RecordLayout(Class<T> type, int skipped) throws ReflectiveOperationException {
         this.type = type;
-        this.skipped = skipped;
         RecordComponent[] components = type.getRecordComponents();
-        Class<?>[] types = new Class<?>[components.length];
-        accessors = new MethodHandle[components.length];
-        codecs = new FieldCodec[components.length];
-        zeros = new Object[components.length];
-        MethodHandles.Lookup lookup = MethodHandles.publicLookup();
-        for (int at = 0; at < components.length; at++) {
-            types[at] = components[at].getType();
-            if (at >= skipped) {
-                accessors[at] = lookup.unreflect(components[at].getAccessor()).asType(MethodType.genericMethodType(1));
-                codecs[at] = FieldCodec.of(components[at].getGenericType());
-                zeros[at] = isLeftOutIfEmpty(components[at]) ? Map.of() : ZEROS.get(types[at]);
-            }
+        fields = new RecordHandles.Field[components.length - skipped];
+        for (int at = 0; at < fields.length; at++) {
+            RecordComponent component = components[skipped + at];
+            fields[at] = new RecordHandles.Field(
+                    MethodHandles.publicLookup().unreflect(component.getAccessor()),
+                    FieldCodec.of(component.getGenericType()),
+                    isLeftOutIfEmpty(component) ? Map.of() : ZEROS.get(component.getType()),
+                    1L << at);
         }
-        constructor = lookup.findConstructor(type, MethodType.methodType(void.class, types))
-                .asType(MethodType.genericMethodType(types.length))
-                .asSpreader(Object[].class, types.length);
     }
 
     /** A map that JSON leaves out when it is empty takes no bytes here either. */
@@ -83,46 +76,31 @@ public final class RecordLayout<T extends Record> {
     }
 
     void writeAny(Packer out, Object value) {
-        @Nullable Object[] fields = new Object[accessors.length];
-        long present = 0;
-        for (int at = skipped; at < fields.length; at++) {
-            Object field = get(at, value);
-            if (field != null && (zeros[at] == null || !field.equals(zeros[at]))) {
-                fields[at] = field;
-                present |= 1L << (at - skipped);
-            }
-        }
-        out.count(present);
-        for (int at = skipped; at < fields.length; at++) {
-            Object field = fields[at];
-            if (field != null) {
-                codecs[at].writer().accept(out, field);
-            }
-        }
-    }
-
-    /** Takes the values of the components that were left out. */
-    public T read(Unpacker in, @Nullable Object... first) {
-        @Nullable Object[] fields = zeros.clone();
-        System.arraycopy(first, 0, fields, 0, skipped);
-        long present = in.count();
-        if (present >>> (fields.length - skipped) != 0) {
-            throw new IllegalArgumentException("A " + type.getSimpleName() + " has a field of a later release.");
-        }
-        for (; present != 0; present &= present - 1) {
-            int at = skipped + Long.numberOfTrailingZeros(present);
-            fields[at] = codecs[at].reader().apply(in);
-        }
         try {
-            return type.cast((Object) constructor.invokeExact(fields));
+            MethodHandle handle = writer;
+            if (handle == null) {
+                handle = RecordHandles.writer(fields);
+                writer = handle;
+            }
+            handle.invokeExact(out, value);
         } catch (Throwable fault) {
             throw unchecked(fault);
         }
     }
 
-    private @Nullable Object get(int component, Object value) {
+    /** Takes the values of the components that were left out. */
+    public T read(Unpacker in, @Nullable Object... first) {
+        long present = in.count();
+        if (present >>> fields.length != 0) {
+            throw new IllegalArgumentException("A " + type.getSimpleName() + " has a field of a later release.");
+        }
         try {
-            return (Object) accessors[component].invokeExact(value);
+            MethodHandle handle = reader;
+            if (handle == null) {
+                handle = RecordHandles.reader(type, fields);
+                reader = handle;
+            }
+            return type.cast((Object) handle.invokeExact(new RecordHandles.Reading(in, present, first)));
         } catch (Throwable fault) {
             throw unchecked(fault);
         }
@@ -132,6 +110,9 @@ public final class RecordLayout<T extends Record> {
     private RuntimeException unchecked(Throwable fault) {
         if (fault instanceof Error error) {
             throw error;
+        }
+        if (fault instanceof RuntimeException other && !(other instanceof InvalidInputException)) {
+            return other;
         }
         return new IllegalStateException("A packed " + type.getSimpleName() + " is not valid: " + fault, fault);
     }

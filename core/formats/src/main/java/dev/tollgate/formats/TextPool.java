@@ -62,7 +62,7 @@ public final class TextPool {
     public static final class Builder {
         static final int NOT_POOLED = -1;
 
-        private final Map<String, Integer> numbers = new HashMap<>();
+        private final Map<String, Integer> numbers = new HashMap<>(256);
         private final Packer texts = new Packer();
 
         int numberOf(String text) {
