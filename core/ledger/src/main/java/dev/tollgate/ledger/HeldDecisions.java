@@ -24,12 +24,18 @@ final class HeldDecisions {
     /** A leader unpacks for each answer, and a small request about a huge query must not cost much. */
     static final int MOST_PACKED_BYTES = 8 << 10;
 
+    /** So many leases in a row can change the guess whether the next will last. */
+    static final int LONGEST_MEMORY = 256;
+
     private final History history;
     private final Leases leases;
     private final @Nullable DecisionCodec codec;
 
-    /** The oldest first. Some may have ended. */
-    private final Queue<Leases.Held> unpacked = new ArrayDeque<>();
+    /** Those that were kept lately, the oldest first. Some may have ended, or be packed. */
+    private final Queue<Leases.Held> young = new ArrayDeque<>();
+
+    /** How many more have lately lasted than not. Packing costs a third while the objects are still in the processor's cache. */
+    private int lasting;
 
     HeldDecisions(History history, Leases leases) {
         this.history = history;
@@ -44,15 +50,16 @@ final class HeldDecisions {
         held.ownTransferMs = Transfer.lengthMsOf(query);
         held.keptAtMs = leases.clockMs();
         if (codec != null) {
-            unpacked.add(held);
+            young.add(held);
+            if (lasting > 0) {
+                held.packed = packed(admitted);
+            }
         }
     }
 
     Decided of(Leases.Held held) {
         recall(held);
-        return held.packed == null
-                ? requireNonNull(held.decided)
-                : requireNonNull(codec).unpack(held.packed);
+        return held.decided != null ? held.decided : requireNonNull(codec).unpack(requireNonNull(held.packed));
     }
 
     /** The query's {@link Holder} label. */
@@ -75,20 +82,26 @@ final class HeldDecisions {
         }
     }
 
-    /** Call it after {@link Leases#endBatch}, which takes the decision from each lease that has ended. */
+    /** Call it after {@link Leases#endBatch}, which takes the objects from each lease that is packed or has ended. */
     void packTheOld() {
-        for (Leases.Held oldest; (oldest = unpacked.peek()) != null; unpacked.remove()) {
-            if (oldest.decided == null) {
+        for (Leases.Held oldest; (oldest = young.peek()) != null; young.remove()) {
+            if (oldest.removed) {
+                lasting = Math.max(-LONGEST_MEMORY, lasting - 1);
                 continue;
             }
-            if (unpacked.size() <= MOST_UNPACKED && leases.clockMs() - oldest.keptAtMs < UNPACKED_MS) {
+            if (young.size() <= MOST_UNPACKED && leases.clockMs() - oldest.keptAtMs < UNPACKED_MS) {
                 return;
             }
-            byte[] packed = requireNonNull(codec).pack(oldest.decided);
-            if (packed.length <= MOST_PACKED_BYTES) {
-                oldest.packed = packed;
-                oldest.decided = null;
+            lasting = Math.min(LONGEST_MEMORY, lasting + 1);
+            if (oldest.decided != null) {
+                oldest.packed = packed(oldest.decided);
+                oldest.decided = oldest.packed == null ? oldest.decided : null;
             }
         }
+    }
+
+    private byte @Nullable [] packed(Decided admitted) {
+        byte[] packed = requireNonNull(codec).pack(admitted);
+        return packed.length <= MOST_PACKED_BYTES ? packed : null;
     }
 }

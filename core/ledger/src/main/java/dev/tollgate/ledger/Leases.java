@@ -30,7 +30,7 @@ final class Leases {
         private long digest;
 
         private boolean touched;
-        private boolean removed;
+        boolean removed;
 
         long pinnedMs;
         boolean onShare;
@@ -135,7 +135,7 @@ final class Leases {
         for (Held held : touched) {
             setDigest(held, held.removed ? 0 : held.freshDigest());
             held.touched = false;
-            if (held.removed) {
+            if (held.removed || held.packed != null) {
                 held.decided = null;
             }
         }

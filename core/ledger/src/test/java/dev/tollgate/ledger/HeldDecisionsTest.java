@@ -73,6 +73,19 @@ class HeldDecisionsTest {
     }
 
     @Test
+    void whileMostLeasesLastEachIsPackedAtOnce() {
+        lead(admit("a"), TICK, TICK);
+        lead(admit("b"));
+        assertThat(history.packedIds()).containsExactly("a", "b");
+        assertThat(history.unpacked).isZero();
+
+        lead(new Entry.Complete("b", null));
+        lead(admit("c"));
+        assertThat(history.packedIds()).containsExactly("a", "b");
+        assertThat(history.unpacked).isOne();
+    }
+
+    @Test
     void aFloodIsPackedBeforeItsTime() {
         lead(IntStream.range(0, HeldDecisions.MOST_UNPACKED + 2)
                 .mapToObj(number -> admit("q" + number))
