@@ -30,7 +30,11 @@ final class RecordHandles {
      *
      * @param zero the value besides null that takes no bytes, and that an absent component has
      */
-    record Field(MethodHandle accessor, FieldCodec codec, @Nullable Object zero, long bit) {
+    record Field(
+            MethodHandle accessor,
+            FieldCodec codec,
+            @Nullable Object zero,
+            long bit) {
         Class<?> type() {
             return accessor.type().returnType();
         }
@@ -105,7 +109,8 @@ final class RecordHandles {
                 ? own("bitOfDecimal", long.class, long.class, double.class)
                 : field.zero instanceof Map
                         ? own("bitOfMap", long.class, long.class, Map.class)
-                        : own("bitOf", long.class, Object.class, long.class, Object.class).bindTo(field.zero);
+                        : own("bitOf", long.class, Object.class, long.class, Object.class)
+                                .bindTo(field.zero);
         return insertArguments(withComponent(bitIf, field), 0, field.bit);
     }
 

@@ -1,10 +1,9 @@
 package dev.tollgate.formats;
 
-import dev.tollgate.model.InvalidInputException;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tollgate.model.InvalidInputException;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.Map;

@@ -66,6 +66,7 @@ final class LedgerMachine extends BaseStateMachine {
     private final Consensus.Listener listener;
     private final LogFolderSync logFolder;
     private final OtherSites otherSites;
+    private final ReadAhead readAhead = new ReadAhead();
     private volatile State state;
     private volatile boolean paused;
     private volatile boolean packs;
@@ -316,7 +317,8 @@ final class LedgerMachine extends BaseStateMachine {
         Step step = null;
         if (bytes != null) {
             // The leader decodes its own batch too, since the object may hold what the bytes do not.
-            EncodedBatch encoded = EncodedBatch.read(bytes.toByteArray());
+            EncodedBatch encoded = readAhead.read(
+                    bytes, bytes.size() < ReadAhead.LEAST_BYTES ? null : committedAt(entry.getIndex() + 1));
             Batch batch = encoded.batch();
             step = take(now.ledger, batch, bytes.size());
             if (now.ledger.hasLevel(FeatureLevel.TWO)) {
@@ -335,6 +337,17 @@ final class LedgerMachine extends BaseStateMachine {
         }
         now.trail.add(new Position(entry.getTerm(), entry.getIndex()), now.ledger);
         return step;
+    }
+
+    private @Nullable ByteString committedAt(long index) {
+        try {
+            LogEntryProto entry = index > log.committedIndex()
+                    ? null
+                    : log.division().getRaftLog().get(index);
+            return entry == null ? null : entry.getStateMachineLogEntry().getLogData();
+        } catch (IOException foundAgainInItsTurn) {
+            return null;
+        }
     }
 
     private Step take(Ledger ledger, Batch batch, int bytes) {

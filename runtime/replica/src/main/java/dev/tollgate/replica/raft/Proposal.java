@@ -36,6 +36,11 @@ record Proposal(Batch batch, int piece, boolean last, ByteString content) implem
         return pieces;
     }
 
+    /** Whether an entry's content is a batch, and not a piece of one. */
+    static boolean isWhole(ByteString content) {
+        return content.byteAt(0) > LAST;
+    }
+
     /** Whether this may come right after {@code previous} in the log. */
     boolean follows(@Nullable Proposal previous) {
         if (batch.seq() == 0) {
@@ -65,7 +70,7 @@ record Proposal(Batch batch, int piece, boolean last, ByteString content) implem
         ByteString add(ByteString entry) {
             byte mark = entry.byteAt(0);
             ByteString sum =
-                    mark > LAST ? entry : (mark == FIRST ? ByteString.EMPTY : joined).concat(entry.substring(1));
+                    isWhole(entry) ? entry : (mark == FIRST ? ByteString.EMPTY : joined).concat(entry.substring(1));
             joined = mark < LAST ? sum : ByteString.EMPTY;
             return mark < LAST ? null : sum;
         }
