@@ -14,6 +14,7 @@ import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.Shed;
+import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -78,6 +79,9 @@ final class LeaderThread implements AutoCloseable {
     final long originMicros = TimeUnit.MILLISECONDS.toMicros(System.currentTimeMillis());
 
     final Shed.Counts shed = new Shed.Counts();
+
+    /** Where Linux shows how long this thread has waited for a core. */
+    volatile @Nullable Path procFolder;
 
     private final Inbox inbox = new Inbox(shed, Monotonic::millis);
     private final long originNanos = BootClock.nanos();
@@ -177,6 +181,7 @@ final class LeaderThread implements AutoCloseable {
     }
 
     private void run() {
+        procFolder = Threads.procFolder();
         try {
             while (!closed) {
                 long beganAt = nowMicros();

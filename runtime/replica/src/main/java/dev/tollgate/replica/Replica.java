@@ -30,6 +30,7 @@ import dev.tollgate.replica.archive.EarlierGenerations;
 import dev.tollgate.replica.archive.Grace;
 import dev.tollgate.replica.archive.WholeHistory;
 import dev.tollgate.replica.raft.Consensus;
+import dev.tollgate.replica.raft.CoreSupply;
 import dev.tollgate.replica.raft.Duty;
 import dev.tollgate.replica.raft.Epochs;
 import dev.tollgate.replica.raft.Hearing;
@@ -253,6 +254,10 @@ public final class Replica implements AutoCloseable {
     /** What is wrong with its disk or processor. */
     public List<String> ailments() {
         return consensus.ailments();
+    }
+
+    public @Nullable CoreSupply coreSupply() {
+        return consensus.coreSupply();
     }
 
     /** Whether a stored file is damaged, and not yet replaced. */
@@ -582,6 +587,11 @@ public final class Replica implements AutoCloseable {
         @Override
         public void historyReplaced() {
             onHistoryReplaced.run();
+        }
+
+        @Override
+        public @Nullable Path leaderThread() {
+            return leaderThread.procFolder;
         }
 
         @Override

@@ -19,6 +19,7 @@ import dev.tollgate.replica.LeaderPace;
 import dev.tollgate.replica.Replica;
 import dev.tollgate.replica.archive.ArchiveHealth;
 import dev.tollgate.replica.archive.EarlierGenerations;
+import dev.tollgate.replica.raft.CoreSupply;
 import dev.tollgate.replica.raft.Duty;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.store.HistorySize;
@@ -113,6 +114,11 @@ public final class DurableReplica implements LocalReplica {
     @Override
     public List<String> ailments() {
         return replica.ailments();
+    }
+
+    @Override
+    public @Nullable CoreSupply coreSupply() {
+        return replica.coreSupply();
     }
 
     @Override

@@ -306,12 +306,13 @@ public final class Node implements AutoCloseable {
                     () -> replica.ailments().contains(ReplicaView.SLOW_DISK) ? 1 : 0);
             metrics.gauge(
                     "replica_short_of_cpu",
-                    "1 while it waits far longer for a CPU than the other replicas",
+                    "1 while it gets far less CPU than the other replicas",
                     () -> replica.ailments().contains(ReplicaView.SHORT_OF_CPU) ? 1 : 0);
             metrics.gauge(
                     "replica_disk_full",
                     "1 while its disk is down to the space kept for running queries",
                     () -> replica.ailments().contains(ReplicaView.DISK_FULL) ? 1 : 0);
+            CoreMetrics.add(metrics, replica);
             File data = new File(requireNonNull(config.dataDir()));
             metrics.gauge("disk_free_bytes", "What the replica may still write", data::getUsableSpace);
             metrics.gauge("disk_total_bytes", "The size of the volume that holds its data", data::getTotalSpace);

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Checkup {
     /** What this replica has measured since the last review. {@code cores} is how many its process has used. */
-    record Reading(double syncMs, double lateMs, double cores, boolean full) {}
+    record Reading(double syncMs, double lateMs, double cores, boolean full, boolean leads, @Nullable CoreSupply supply) {}
 
     private static final double FAR_SLOWER_TIMES = 4;
 
@@ -55,8 +55,12 @@ final class Checkup {
 
     private static final int MOST_DOUBLINGS = 6;
 
-    private Vitals vitals = new Vitals(0, 0, 0, List.of(), false);
+    private final Starvation starvation = new Starvation();
+    private Vitals vitals = new Vitals(0, 0, 0, List.of(), false, null);
     private @Nullable String slowness;
+    /** Only {@link Starvation} finds it slow. */
+    private boolean onlyStarved;
+
     private long evidenceMs;
     private long reviewedAtMs;
     private long slowAtMs;
@@ -85,7 +89,12 @@ final class Checkup {
 
     /** {@code others} are those of the replicas that have lately been heard. */
     void review(Reading own, Collection<Vitals> others, long nowMs) {
-        weigh(symptom(own, others), Math.min(MOST_EVIDENCE_MS, nowMs - reviewedAtMs));
+        boolean starved = starvation.review(own, others, slowness != null && onlyStarved, nowMs);
+        String symptom = symptom(own, others);
+        onlyStarved = symptom == null && (starved || onlyStarved);
+        weigh(
+                symptom == null && starved ? ReplicaView.SHORT_OF_CPU : symptom,
+                Math.min(MOST_EVIDENCE_MS, nowMs - reviewedAtMs));
         reviewedAtMs = nowMs;
         List<String> ailments = new ArrayList<>();
         if (slowness != null) {
@@ -104,7 +113,8 @@ final class Checkup {
                 smoothed(vitals.lateMs(), own.lateMs),
                 Math.max(vitals.peakCores(), own.cores),
                 List.copyOf(ailments),
-                backingOff);
+                backingOff,
+                starvation.supply());
     }
 
     /** With nobody to compare with, a replica that was slow stays so until its own figures are good. */
@@ -143,7 +153,10 @@ final class Checkup {
             return Optional.empty();
         }
         Map<String, Vitals> able = new LinkedHashMap<>(followers);
-        if (slowness != null) {
+        if (slowness != null && onlyStarved) {
+            // It still has the cores to follow, so it counts towards its successor's majority.
+            starvation.keepTheAblest(able);
+        } else if (slowness != null) {
             able.values().removeIf(other -> other.slow() || !isFarQuicker(other));
             // Without a quick majority, the successor's commits would wait for a slow replica all the same.
             if (!isMajority.test(able.keySet())) {
@@ -161,6 +174,10 @@ final class Checkup {
                 .map(Map.Entry::getKey)
                 .skip(failedHandovers % Math.max(1, able.size()))
                 .findFirst();
+    }
+
+    boolean keepsLeadFrom(Vitals preferred) {
+        return starvation.keepsLeadFrom(preferred);
     }
 
     /** Call it whenever this replica is found not to lead. */

@@ -23,6 +23,7 @@ import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,11 @@ public final class Consensus implements AutoCloseable {
 
         /** Another replica's figure, which it gave after that monotonic time. */
         default void heardOfGrace(long askedMs, long leftMs) {}
+
+        /** The folder under /proc of the thread that leads, if it has one. */
+        default @Nullable Path leaderThread() {
+            return null;
+        }
 
         /** The replica cannot go on, and must be closed. */
         void failed(Throwable cause);
@@ -252,6 +258,11 @@ public final class Consensus implements AutoCloseable {
     /** This replica's own, as in {@link CapacityView.ReplicaView}. */
     public List<String> ailments() {
         return engine.participant.fitness.vitals().ailments();
+    }
+
+    /** Null on a system that does not show it. */
+    public @Nullable CoreSupply coreSupply() {
+        return engine.participant.fitness.vitals().supply();
     }
 
     /** Why it neither votes nor answers, or is not safe to restart. Null once it has caught up and is sealed. */

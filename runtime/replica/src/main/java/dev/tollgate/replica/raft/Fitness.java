@@ -72,6 +72,7 @@ final class Fitness {
     private long toldAtMs = Monotonic.millis();
     private volatile @Nullable String stall;
     private volatile boolean damaged;
+    private volatile boolean keepsLead;
     private volatile long distrustedUntilNanos = System.nanoTime();
     private long transferredNanos = System.nanoTime() - ANSWER_NANOS;
 
@@ -98,6 +99,11 @@ final class Fitness {
 
     boolean isResting() {
         return pace.isResting() || !vitals.wantsLead();
+    }
+
+    /** Whether the preferred replica would be short of cores as the leader. */
+    boolean keepsLeadFromPreferred() {
+        return keepsLead;
     }
 
     void leaderKeepsFailing() {
@@ -181,7 +187,8 @@ final class Fitness {
                     others);
         }
         vitals = checkup.vitals();
-        boolean hasNews = Checkup.isWorthComparing(reading) || !vitals.wantsLead() || !told.wantsLead();
+        keepsLead = vitalsOf(members.preferred()).filter(checkup::keepsLeadFrom).isPresent();
+        boolean hasNews = Checkup.isWorthComparing(reading) || Starvation.isStrained(reading.supply()) || !vitals.wantsLead() || !told.wantsLead();
         if (hasNews && (log.leads() || nowMs - toldAtMs >= FOLLOWER_TELLS_EVERY_MS)) {
             told = vitals;
             toldAtMs = nowMs;
@@ -203,7 +210,7 @@ final class Fitness {
             transferredNanos = System.nanoTime();
             checkup.handedOver();
             log.transferLeadership(successor, SLOW_TRANSFER_MS);
-            LOG.warn("Handing the lead to {}, because of {}.", successor, vitals.ailments());
+            LOG.warn("Handing the lead to {}, because of {}. It has {}.", successor, vitals.ailments(), vitalsOf(successor).orElse(null));
         }
         return successor != null;
     }

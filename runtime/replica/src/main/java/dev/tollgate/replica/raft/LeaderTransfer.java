@@ -28,16 +28,18 @@ final class LeaderTransfer {
     private final Duration probation;
     private final LocalLog log;
     private final StatusPoller poller;
+    private final Fitness fitness;
     private long steadySinceNanos = System.nanoTime();
     private long askedNanos = steadySinceNanos;
     private long committedWhenAsked;
     private long incarnation;
     private long slowestPollNanos;
 
-    LeaderTransfer(Duration probation, LocalLog log, StatusPoller poller) {
+    LeaderTransfer(Duration probation, LocalLog log, StatusPoller poller, Fitness fitness) {
         this.probation = probation;
         this.log = log;
         this.poller = poller;
+        this.fitness = fitness;
     }
 
     /** In unrest it waits up to as long again, so that clients do not meet two changes of leader at once. */
@@ -57,7 +59,7 @@ final class LeaderTransfer {
         if (poll != null) {
             slowestPollNanos = Math.max(slowestPollNanos, poll.answeredNanos() - poll.askedNanos());
         }
-        if (status == null || !keepsUp(status)) {
+        if (status == null || !keepsUp(status) || fitness.keepsLeadFromPreferred()) {
             startOver(now);
         } else if (now - steadySinceNanos >= (calm ? 1 : 2) * probation.toNanos()) {
             long pollMs = TimeUnit.NANOSECONDS.toMillis(Math.min(slowestPollNanos, ANSWER_NANOS));

@@ -2,7 +2,10 @@ package dev.tollgate.replica.raft;
 
 import dev.tollgate.transport.Monotonic;
 import java.io.File;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Measures this replica's disk and processor for its {@link Checkup}. Each of the three methods has its own thread. */
 final class Sensors {
@@ -14,16 +17,20 @@ final class Sensors {
 
     private final LocalLog log;
     private final File folder;
+    private final Supplier<@Nullable Path> leaderThread;
+    private final CoreMeter meter = new CoreMeter(Path.of("/proc"));
     private final Delays delays = new Delays();
     private volatile boolean full;
     private long asleepAtMs = Long.MAX_VALUE;
     private long cpuReadAtMs = Monotonic.millis();
     private long cpuMs = processCpuMs();
     private double cores;
+    private @Nullable CoreSupply supply;
 
-    Sensors(LocalLog log, File folder) {
+    Sensors(LocalLog log, File folder, Supplier<@Nullable Path> leaderThread) {
         this.log = log;
         this.folder = folder;
+        this.leaderThread = leaderThread;
     }
 
     /** Returns the milliseconds until the next step. */
@@ -46,8 +53,9 @@ final class Sensors {
             cpuMs = processCpuMs();
             cores = (double) (cpuMs - beforeMs) / (nowMs - cpuReadAtMs);
             cpuReadAtMs = nowMs;
+            supply = meter.read(nowMs, cpuMs, Runtime.getRuntime().availableProcessors(), leaderThread.get());
         }
-        return new Checkup.Reading((double) delays.syncMs(), delays.takeLateMs(), cores, full);
+        return new Checkup.Reading((double) delays.syncMs(), delays.takeLateMs(), cores, full, log.leads(), supply);
     }
 
     /** A full disk needs a quarter more to count as mended, since each checkpoint takes room and gives it back. */

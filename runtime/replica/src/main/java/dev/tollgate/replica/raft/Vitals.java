@@ -2,6 +2,7 @@ package dev.tollgate.replica.raft;
 
 import dev.tollgate.model.CapacityView.ReplicaView;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a replica tells the others about its disk and processor.
@@ -11,8 +12,9 @@ import java.util.List;
  * @param peakCores the most that its process has ever used, and so is known to be allowed
  * @param ailments as in {@link ReplicaView}
  * @param backingOff it gave up the lead for slowness, and has not been well for long
+ * @param supply null on a system that does not show it
  */
-record Vitals(double syncMs, double lateMs, double peakCores, List<String> ailments, boolean backingOff) {
+record Vitals(double syncMs, double lateMs, double peakCores, List<String> ailments, boolean backingOff, @Nullable CoreSupply supply) {
     boolean slow() {
         return ailments.contains(ReplicaView.SLOW_DISK) || ailments.contains(ReplicaView.SHORT_OF_CPU);
     }

@@ -1,9 +1,12 @@
 package dev.tollgate.replica.store;
 
 import dev.tollgate.transport.Errors;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Names a replica's threads. None of them keeps the process alive. */
 public final class Threads {
@@ -22,6 +25,15 @@ public final class Threads {
         }
         if (interrupted) {
             Thread.currentThread().interrupt();
+        }
+    }
+
+    /** The calling thread's folder under /proc, or null on a system that has none. */
+    public static @Nullable Path procFolder() {
+        try {
+            return Path.of("/proc/thread-self").toRealPath();
+        } catch (IOException notLinux) {
+            return null;
         }
     }
 

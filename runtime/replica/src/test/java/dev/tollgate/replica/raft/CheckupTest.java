@@ -45,7 +45,7 @@ class CheckupTest {
 
     @Test
     void aHandoverThatFailsIsTriedWithTheNextFollowerAfterTwiceTheWait() {
-        Vitals well = new Vitals(1, 1, 1, List.of(), false);
+        Vitals well = new Vitals(1, 1, 1, List.of(), false, null);
         Map<String, Vitals> followers = new TreeMap<>(Map.of("one", well, "two", well));
         Checkup checkup = new Checkup(0);
         Map<Long, String> triesBySecond = new TreeMap<>();
@@ -54,7 +54,7 @@ class CheckupTest {
             if (second == 60) {
                 checkup.follows();
             }
-            checkup.review(new Checkup.Reading(1, 1, 1, true), followers.values(), second * 1000);
+            checkup.review(new Checkup.Reading(1, 1, 1, true, true, null), followers.values(), second * 1000);
             String successor = checkup.successor(followers, some -> true).orElse(null);
             if (successor != null) {
                 triesBySecond.put(second, successor);

@@ -18,15 +18,23 @@ final class VirtualCell {
 
     Machine leader;
     int handovers;
+    int handbacks;
+
+    /** The cores that the leader would use if it could. A follower needs a third as many. */
+    double leadersNeed;
+
+
     boolean idle;
 
     private final SplittableRandom random;
+    private final SplittableRandom hostsRandom;
     private long nowMs;
     private long lastIndex;
     private long probationSinceMs;
 
     VirtualCell(int size, long seed) {
         random = new SplittableRandom(seed);
+        hostsRandom = new SplittableRandom(~seed);
         for (int number = 0; number < size; number++) {
             machines.add(new Machine(String.valueOf(number)));
         }
@@ -53,10 +61,11 @@ final class VirtualCell {
                     handovers++;
                 });
         Machine preferred = machines.get(0);
-        if (leader.equals(preferred) || !preferred.checkup.vitals().wantsLead()) {
+        if (leader.equals(preferred) || !preferred.checkup.vitals().wantsLead() || leader.checkup.keepsLeadFrom(preferred.told)) {
             probationSinceMs = nowMs;
         } else if (nowMs - probationSinceMs >= RaftTuning.DEFAULT.probation().toMillis()) {
             leader = preferred;
+            handbacks++;
         }
     }
 
@@ -70,6 +79,12 @@ final class VirtualCell {
         double lateWhileLeadingMs;
         double lateNoiseMs = 3;
         double cores = 1;
+        double machineCores = 6;
+        double stolenShare;
+        /** Its host lets the machine have no more than this, and steals the rest. */
+        double hostsCap = Double.POSITIVE_INFINITY;
+
+        long place;
         boolean hung;
         boolean full;
 
@@ -84,6 +99,7 @@ final class VirtualCell {
 
         private Machine(String name) {
             this.name = name;
+            place = name.hashCode();
         }
 
         List<String> ailments() {
@@ -109,15 +125,27 @@ final class VirtualCell {
             return Math.round(alwaysMs + (equals(leader) ? whileLeadingMs : 0) + noiseMs * random.nextExponential());
         }
 
+        /** The kernel needs a third as much again. Each reading is off by up to a quarter. */
+        private CoreSupply supply() {
+            double need = leadersNeed * (equals(leader) ? 1 : 1 / 3.0);
+            double wanted = Math.min(machineCores, need * 4 / 3);
+            double stolen = Math.min(0.9, Math.max(stolenShare * hostsRandom.nextDouble(0.75, 1.25), 1 - hostsCap / Math.max(0.1, wanted)));
+            double load = Math.min(1, wanted / (1 - stolen) / machineCores);
+            double used = load * machineCores * (1 - stolen) * 3 / 4;
+            double lost = equals(leader) ? 0.45 * load * load + 0.3 * load * stolen / (1 - stolen) + (load == 1 ? 0.2 : 0) : 0;
+            return new CoreSupply(place, used, used + (1 - load) * machineCores * (1 - stolen), stolen, Math.min(1, lost));
+        }
+
         private void look() {
             checkup.review(
-                    new Checkup.Reading((double) delays.syncMs(), delays.takeLateMs(), cores, full),
+                    new Checkup.Reading((double) delays.syncMs(), delays.takeLateMs(), cores, full, equals(leader), supply()),
                     others().values(),
                     nowMs);
             if (!equals(leader)) {
                 checkup.follows();
             }
-            if (nowMs % POLL_MS == 0) {
+            // A strained leader polls the others at each look.
+            if (nowMs % POLL_MS == 0 || Starvation.isStrained(leader.checkup.vitals().supply())) {
                 told = checkup.vitals();
             }
         }

@@ -11,6 +11,7 @@ import dev.tollgate.replica.DecisionTimes;
 import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.LeaderPace;
 import dev.tollgate.replica.archive.ArchiveHealth;
+import dev.tollgate.replica.raft.CoreSupply;
 import dev.tollgate.replica.raft.Duty;
 import dev.tollgate.replica.raft.Hearing;
 import dev.tollgate.replica.store.HistorySize;
@@ -66,6 +67,11 @@ public interface LocalReplica extends HistoryReader, AutoCloseable {
     /** What is wrong with its disk or processor. */
     default List<String> ailments() {
         return List.of();
+    }
+
+    /** Null on a system that does not show it. */
+    default @Nullable CoreSupply coreSupply() {
+        return null;
     }
 
     /** The history of an earlier generation of its cell. */

@@ -32,7 +32,7 @@ final class Overloads {
     private static final int HOLDERS = 300;
     private static final int HOLDERS_AT_A_LOSS = 10_000;
     private static final double HOLDERS_LEASE_S = 10;
-    private static final List<String> SITES = NineSites.sitesOf("eu");
+    static final List<String> SITES = NineSites.sitesOf("eu");
 
     /** How a busy leader goes. */
     enum Loss {
@@ -114,7 +114,7 @@ final class Overloads {
         return Math.max(busy, Surge.rateOf(surge.end(), endedUs - CALM_S * SECOND_US / 2, endedUs));
     }
 
-    private static List<Reservation> hold(Stage stage, Surge surge, int count) {
+    static List<Reservation> hold(Stage stage, Surge surge, int count) {
         List<Reservation> holders =
                 IntStream.range(0, count).mapToObj(number -> surge.hold(number, HOLDERS_LEASE_S)).toList().stream()
                         .map(BlockingClient::await)
@@ -123,7 +123,7 @@ final class Overloads {
         return holders;
     }
 
-    private static void requireRunning(Stage stage, List<Reservation> holders, String what) {
+    static void requireRunning(Stage stage, List<Reservation> holders, String what) {
         long running = holders.stream().filter(Reservation::mayRun).count();
         stage.verdict.require(
                 running == holders.size(), "%d of %d holders %s".formatted(running, holders.size(), what));
@@ -139,7 +139,7 @@ final class Overloads {
 
     private static void warmUpAndConfine(Stage stage, Surge surge) throws IOException, InterruptedException {
         surge.findPeak(CALM_S);
-        confine(stage, 1);
+        Cores.confine(stage, 1);
     }
 
     static void lossNearThePeak(Stage stage, Loss how) throws IOException, InterruptedException {
@@ -150,7 +150,7 @@ final class Overloads {
         try (Surge surge = new Surge(stage, others)) {
             // On one core, the compiler would not be done before the peak is measured.
             surge.findPeak(WARM_UP_S);
-            confine(stage, SITES.size());
+            Cores.confine(stage, SITES.size());
             double rate = 0.7 * peakOf(stage, surge);
             List<Reservation> holders = hold(stage, surge, HOLDERS_AT_A_LOSS);
             long lostUs = surge.offer(rate, CALM_S);
@@ -167,7 +167,7 @@ final class Overloads {
         }
     }
 
-    private static double peakOf(Stage stage, Surge surge) throws IOException, InterruptedException {
+    static double peakOf(Stage stage, Surge surge) throws IOException, InterruptedException {
         double peak = surge.findPeak(PEAK_S);
         stage.verdict.require(peak > 0, "the peak is %,.0f decisions a second".formatted(peak));
         return peak;
@@ -188,41 +188,5 @@ final class Overloads {
                 + all.sentIn(endedUs + 5 * SECOND_US, lastUs).figures());
         stage.verdict.note(
                 "until then: " + all.sentIn(beganUs, endedUs + 5 * SECOND_US).figures());
-    }
-
-    /** Shares that many cores out among the replicas. The other nodes get the rest, if any is left. */
-    private static void confine(Stage stage, int cores) throws IOException, InterruptedException {
-        List<Integer> allowed = allowedCores();
-        List<Integer> rest = allowed.size() > cores ? allowed.subList(cores, allowed.size()) : allowed;
-        int replicas = 0;
-        for (Node node : stage.cluster.nodes().nodes()) {
-            pin(
-                    node.pid(),
-                    node.role().equals("replica")
-                            ? List.of(allowed.get(replicas++ % Math.min(cores, allowed.size())))
-                            : rest);
-        }
-    }
-
-    /** It fails for a thread that ends meanwhile, which does no harm. */
-    private static void pin(long pid, List<Integer> cores) throws IOException, InterruptedException {
-        String list = cores.stream().map(String::valueOf).collect(Collectors.joining(","));
-        new ProcessBuilder("taskset", "-apc", list, Long.toString(pid))
-                .redirectOutput(Redirect.DISCARD)
-                .redirectError(Redirect.DISCARD)
-                .start()
-                .waitFor();
-    }
-
-    private static List<Integer> allowedCores() throws IOException {
-        return Files.readAllLines(Path.of("/proc/self/status")).stream()
-                .filter(line -> line.startsWith("Cpus_allowed_list"))
-                .flatMap(line ->
-                        Pattern.compile("(\\d+)(?:-(\\d+))?").matcher(line).results())
-                .flatMapToInt(range -> IntStream.rangeClosed(
-                        Integer.parseInt(range.group(1)),
-                        Integer.parseInt(requireNonNullElse(range.group(2), range.group(1)))))
-                .boxed()
-                .toList();
     }
 }

@@ -207,6 +207,11 @@ public final class Scenarios {
                     Overloads::onOneCell,
                     stage -> Overloads.lossNearThePeak(stage, Overloads.Loss.STOP)),
             new Scenario(
+                    "starved-leader",
+                    "a cell is overloaded, then other work crowds every replica's core, and then only the leader's",
+                    Overloads::onOneCell,
+                    NoisyNeighbours::play),
+            new Scenario(
                     "each-site",
                     "each site is lost in turn, while the others hold short leases",
                     Conditions::withPlainValues,
