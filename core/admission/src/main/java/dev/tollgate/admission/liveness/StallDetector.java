@@ -7,6 +7,8 @@ import dev.tollgate.admission.state.Silences;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Resource;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -23,6 +25,9 @@ public final class StallDetector {
     /** What stays silent through this many reviews, in which others answered promptly, is down however busy the leader. */
     private static final int REVIEWS_UNTIL_DOWN = 20;
 
+    /** A site that has never answered a new leader has most likely died with the last, and been silent through the election. */
+    private static final int REVIEWS_IN_AN_ELECTION = 10;
+
     private final Timeline time;
     private final ResourceStates states;
     private final Silences silences;
@@ -38,6 +43,7 @@ public final class StallDetector {
 
     private long reviewedAt;
     private long stalledAt = Timeline.LONG_AGO;
+    private boolean echoesArePrompt;
     private int promptEchoes;
     private int lateEchoes;
 
@@ -54,6 +60,17 @@ public final class StallDetector {
         } else {
             promptEchoes++;
         }
+    }
+
+    void fellSilent(ResourceState site, boolean hasEverAnswered) {
+        if (!hasEverAnswered && hearsOthers()) {
+            silentReviews.merge(site.index, REVIEWS_IN_AN_ELECTION, Math::max);
+        }
+    }
+
+    /** Whether most echoes come in time. To a leader that cannot keep up, every site seems silent. */
+    public boolean hearsOthers() {
+        return echoesArePrompt && time.now() - promptReviews.getLast() < 2 * STALL;
     }
 
     /**
@@ -77,6 +94,7 @@ public final class StallDetector {
                 promptReviews.remove();
             }
         }
+        echoesArePrompt = promptEchoes > lateEchoes || (echoesArePrompt && lateEchoes == 0);
         reviewedAt = time.now();
         promptEchoes = 0;
         lateEchoes = 0;
@@ -92,8 +110,25 @@ public final class StallDetector {
 
     /** Room that is stranded with a silent cell goes by its age, since there may be too many quotas to count reviews for. */
     private boolean isDown(ResourceState state) {
+        Resource resource = state.resource();
         return silentReviewsOf(state) >= REVIEWS_UNTIL_DOWN
+                || (resource.kind() == Resource.Kind.LINK && (isDead(resource.from()) || isDead(resource.to())))
                 || (promptReviews.size() == REVIEWS_UNTIL_DOWN && state.strandedSince() < promptReviews.element());
+    }
+
+    private boolean isDead(int site) {
+        if (site == Estate.NONE) {
+            return false;
+        }
+        ResourceState state = states.get(states.estate().compute(site));
+        return !state.reachable() && silentReviewsOf(state) >= REVIEWS_UNTIL_DOWN;
+    }
+
+    /** Whether it cannot do without a site that is down, whatever else may only seem silent. */
+    public boolean needsADeadSite(Query query) {
+        return Silences.firstLossOf(
+                        query, site -> isDead(states.estate().siteIndex(site)) ? Timeline.LONG_AGO : Timeline.NEVER)
+                != Timeline.NEVER;
     }
 
     private int silentReviewsOf(ResourceState state) {

@@ -1,6 +1,11 @@
 package dev.tollgate.admission.state;
 
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Query;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.ToLongFunction;
 import dev.tollgate.model.RoundTrips;
 
 /** When a site, link or cell counts as silent, and for how long the last one to fall silent may be expected back. */
@@ -14,6 +19,9 @@ public final class Silences {
     private static final long SHORTEST = 500 * Timeline.MILLISECOND;
 
     private final Timeline time;
+    /** By silent site, when it is no longer expected back. */
+    private final Map<String, Long> siteHopes = new HashMap<>();
+
     private long limit;
     private long hopeEndsAt = Timeline.LONG_AGO;
 
@@ -33,12 +41,38 @@ public final class Silences {
         return limit;
     }
 
-    public long hopeEndsAt() {
-        return hopeEndsAt;
+    /** A query that cannot do without a dead site gains nothing by the return of whatever fell silent since. */
+    public long hopeEndsAt(Query query) {
+        return Math.min(hopeEndsAt, firstLossOf(query, site -> siteHopes.getOrDefault(site, Timeline.NEVER)));
     }
 
-    public void siteOrLinkFellSilent() {
+    /** Given when each site is lost: when the query has lost its result's site, or all that hold one of its inputs. */
+    public static long firstLossOf(Query query, ToLongFunction<String> lostAt) {
+        String resultSite = query.resultSite();
+        long first = Timeline.NEVER;
+        for (Input input : query.inputs()) {
+            first = Math.min(first, input.sites().stream().mapToLong(lostAt).max().orElse(Timeline.NEVER));
+            if (resultSite != null && input.outputGb() > 0) {
+                first = Math.min(first, lostAt.applyAsLong(resultSite));
+            }
+        }
+        return first;
+    }
+
+    public void siteFellSilent(String site) {
+        siteHopes.put(site, time.now() + GRACE);
         hopeEndsAt = Math.max(hopeEndsAt, time.now() + GRACE);
+    }
+
+    public void siteAnswered(String site) {
+        siteHopes.remove(site);
+    }
+
+    /** A dead site's links are found silent one by one, over many seconds, and that is no news. */
+    public void linkFellSilent(String from, String to) {
+        if (!siteHopes.containsKey(from) && !siteHopes.containsKey(to)) {
+            hopeEndsAt = Math.max(hopeEndsAt, time.now() + GRACE);
+        }
     }
 
     public void cellFellSilent() {

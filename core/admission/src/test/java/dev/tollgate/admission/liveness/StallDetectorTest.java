@@ -10,7 +10,12 @@ import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
+import dev.tollgate.admission.state.ResourceState;
+import dev.tollgate.model.Input;
+import dev.tollgate.model.Link;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
+import org.junit.jupiter.api.Test;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
@@ -22,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StallDetectorTest {
     private static final long PERIOD = 100 * Timeline.MILLISECOND;
     private static final Topology TOPOLOGY = new Topology(
-            List.of(new Site("fra", "eu", 1, 8)), List.of(), List.of(new TenantLimit("t", 4.0, null, null)));
+            List.of(new Site("fra", "eu", 1, 8), new Site("ams", "eu", 1, 8)), List.of(new Link("fra", "ams", 10, 0.02, 10)), List.of(new TenantLimit("t", 4.0, null, null)));
 
     private final LeaderContext context = LeaderContext.open(
             new Ledger(Snapshot.founding(ClusterConfig.found(TOPOLOGY), 0), new MemoryHistory())
@@ -49,6 +54,37 @@ class StallDetectorTest {
         context.states().named(resource).setStranded(0, context.time().now());
         reviewWhileBusy(1);
         assertThat(stalls.doubts(refusal)).isTrue();
+    }
+
+    @Test
+    void aDeadSitesLinksAreDownWithItHoweverLateTheyAreFoundSilent() {
+        ResourceState link = context.states().get(context.states().estate().link(0, 1));
+        Decision.Rejection refusal = new Decision.Rejection(
+                "q", Reasons.UNREACHABLE, true, null, List.of(new Decision.Blocker(link.resource().name(), 1, 0)), "");
+        context.states().named("fra").setReachable(false);
+        reviewWhileBusy(19);
+        link.setReachable(false);
+        assertThat(stalls.doubts(refusal)).isTrue();
+
+        reviewWhileBusy(1);
+
+        assertThat(stalls.doubts(refusal)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSiteThatNeverAnsweredThisLeaderIsDeadSooner(boolean hasAnswered) {
+        Query query = Query.of("q", 1, List.of(Input.of(List.of("fra"), 1, 1)));
+        reviewWhileBusy(5);
+        context.states().named("fra").setReachable(false);
+        stalls.fellSilent(context.states().named("fra"), hasAnswered);
+
+        reviewWhileBusy(hasAnswered ? 19 : 9);
+        assertThat(stalls.needsADeadSite(query)).isFalse();
+        reviewWhileBusy(1);
+        assertThat(stalls.needsADeadSite(query)).isTrue();
+        assertThat(stalls.needsADeadSite(Query.of("q", 1, List.of(Input.of(List.of("fra", "ams"), 1, 1)))))
+                .isFalse();
     }
 
     private void reviewWhileBusy(int times) {

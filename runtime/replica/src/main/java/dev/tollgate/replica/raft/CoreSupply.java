@@ -31,16 +31,20 @@ public record CoreSupply(long place, double used, double obtainable, double stol
     private static final double WEIGHT_OF_A_RISE = 0.1;
 
     boolean hasFarMoreThan(CoreSupply other) {
-        return hasMoreThan(other, FAR_MORE_TIMES) && stolenShare <= other.stolenShare + MOST_ADDED_THEFT;
+        return exceeds(other, FAR_MORE_TIMES) && stolenShare <= other.stolenShare + MOST_ADDED_THEFT;
+    }
+
+    boolean hasMoreThan(CoreSupply other) {
+        return exceeds(other, MORE_TIMES);
     }
 
     /** Whether the other would be short of cores if it had this one's work. */
     boolean wouldStarve(CoreSupply other) {
-        return hasMoreThan(other, MORE_TIMES)
+        return hasMoreThan(other)
                 && used > Math.max(ALWAYS_OBTAINABLE, COMFORTABLE_SHARE * other.obtainable);
     }
 
-    private boolean hasMoreThan(CoreSupply other, double times) {
+    private boolean exceeds(CoreSupply other, double times) {
         return place != other.place && obtainable > times * other.obtainable;
     }
 

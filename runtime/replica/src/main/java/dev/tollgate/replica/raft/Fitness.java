@@ -181,10 +181,10 @@ final class Fitness {
         checkup.review(reading, others, nowMs);
         if (!checkup.vitals().ailments().equals(vitals.ailments())) {
             LOG.warn(
-                    "This replica's ailments are now {}: {}. The others have {}. See docs/runbook.md.",
+                    "This replica's ailments are now {}: {}. The others: {}. See docs/runbook.md.",
                     checkup.vitals().ailments(),
-                    reading,
-                    others);
+                    checkup.vitals(),
+                    vitalsOfEach(members.others()));
         }
         vitals = checkup.vitals();
         keepsLead = vitalsOf(members.preferred()).filter(checkup::keepsLeadFrom).isPresent();
@@ -210,7 +210,7 @@ final class Fitness {
             transferredNanos = System.nanoTime();
             checkup.handedOver();
             log.transferLeadership(successor, SLOW_TRANSFER_MS);
-            LOG.warn("Handing the lead to {}, because of {}. It has {}.", successor, vitals.ailments(), vitalsOf(successor).orElse(null));
+            LOG.warn("Handing the lead to {}, because of {}.", successor, vitals.ailments());
         }
         return successor != null;
     }

@@ -54,12 +54,14 @@ final class Starvation {
         roleChangedAtMs = own.leads() == leads ? roleChangedAtMs : nowMs;
         leads = own.leads();
         boolean onTrial = nowMs - roleChangedAtMs < TRIAL_MS;
-        if (mine == null || !leads) {
+        if (latest == null || mine == null || !leads) {
             holdsOn = false;
             inVainAtMs = NEVER;
             return wasStarved && (onTrial || (mine != null && suppliesOf(others).anyMatch(other -> other.wouldStarve(mine))));
         }
-        boolean starved = isStrained(mine) && suppliesOf(others).anyMatch(other -> other.hasFarMoreThan(mine));
+        // The latest reading is noisy, and the smoothed one lags, so each has to agree.
+        boolean starved = isStrained(mine)
+                && suppliesOf(others).anyMatch(other -> other.hasFarMoreThan(latest) && other.hasMoreThan(mine));
         strainedAtMs = isStrained(mine) ? nowMs : strainedAtMs;
         if (starved && onTrial && others.stream().anyMatch(one -> one.ailments().contains(ReplicaView.SHORT_OF_CPU))) {
             inVainAtMs = nowMs;

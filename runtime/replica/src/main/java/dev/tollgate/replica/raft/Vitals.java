@@ -15,6 +15,19 @@ import org.jspecify.annotations.Nullable;
  * @param supply null on a system that does not show it
  */
 record Vitals(double syncMs, double lateMs, double peakCores, List<String> ailments, boolean backingOff, @Nullable CoreSupply supply) {
+    /** For the log. The generated one is linked at its first use, which takes a starved process half a second. */
+    @Override
+    public String toString() {
+        StringBuilder text = new StringBuilder("syncs of ").append(Math.round(syncMs));
+        text.append(" ms, wakes ").append(Math.round(lateMs)).append(" ms late");
+        if (supply != null) {
+            text.append(", uses ").append(Math.round(1000 * supply.used()));
+            text.append(" of ").append(Math.round(1000 * supply.obtainable())).append(" obtainable millicores, ");
+            text.append(Math.round(100 * supply.stolenShare())).append("% stolen");
+        }
+        return text.toString();
+    }
+
     boolean slow() {
         return ailments.contains(ReplicaView.SLOW_DISK) || ailments.contains(ReplicaView.SHORT_OF_CPU);
     }

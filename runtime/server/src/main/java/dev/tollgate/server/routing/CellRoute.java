@@ -56,7 +56,7 @@ final class CellRoute {
      * How a call travels.
      *
      * @param ahead it never shares a connection with a flood
-     * @param waits is run if the leader says that the query waits for room
+     * @param waits is run if the leader says that the query waits for room, or for a silent site
      */
     record Manner(boolean ahead, @Nullable Runnable waits) {
         static final Manner AHEAD = new Manner(true, null);

@@ -78,7 +78,8 @@ final class LoadShedder {
     private void submit(Request.Submit submit, Estate estate, Deadline deadline, Consumer<Answer> done) {
         String tenant = submit.query().tenant();
         boolean mayWait = estate.rulesOf(tenant).longestWaitS(submit.query()) > 0;
-        if (mayWait && !estate.has(Capability.STATED_WAITS)) {
+        boolean isToldOfWaits = estate.has(Capability.STATED_WAITS);
+        if (mayWait && !isToldOfWaits) {
             // The leader may not say that it waits, and it would then pass for a backlog.
             route.call(submit, CellRoute.Manner.IN_THE_CROWD, deadline, done);
             return;
@@ -95,7 +96,7 @@ final class LoadShedder {
         Place place = new Place(throttle, submit, retry, nowMs);
         route.call(
                 submit,
-                mayWait ? new CellRoute.Manner(false, place::waits) : CellRoute.Manner.IN_THE_CROWD,
+                isToldOfWaits ? new CellRoute.Manner(false, place::waits) : CellRoute.Manner.IN_THE_CROWD,
                 deadline,
                 answer -> {
                     place.leave(answer);
@@ -210,7 +211,7 @@ final class LoadShedder {
             this.enteredMs = enteredMs;
         }
 
-        /** It has a place in line, so its later polls are no retries of a refused query. */
+        /** It waits for room or for a silent site, so its later polls are no retries of a refused query. */
         void waits() {
             memory.refused.remove(id);
             leave(new Answer.Pending(id));
