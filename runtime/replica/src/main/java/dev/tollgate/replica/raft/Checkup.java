@@ -40,11 +40,6 @@ final class Checkup {
     /** A process that is late while it gets this much is overloaded, and would pass its load on with the lead. */
     private static final double BUSY_CORES = 0.5;
 
-    private static final long CONFIRM_MS = 2500;
-
-    /** One pause of the process, however long, is little evidence. */
-    private static final long MOST_EVIDENCE_MS = 500;
-
     private static final double WEIGHT_OF_LATEST = 0.25;
     private static final long FIRST_BACKOFF_MS = Duration.ofSeconds(30).toMillis();
     private static final long LONGEST_BACKOFF_MS = Duration.ofHours(1).toMillis();
@@ -55,13 +50,10 @@ final class Checkup {
 
     private static final int MOST_DOUBLINGS = 6;
 
+    private final Suspicion slow = new Suspicion();
+    private final Suspicion starved = new Suspicion();
     private final Starvation starvation = new Starvation();
     private Vitals vitals = new Vitals(0, 0, 0, List.of(), false, null);
-    private @Nullable String slowness;
-    /** Only {@link Starvation} finds it slow. */
-    private boolean onlyStarved;
-
-    private long evidenceMs;
     private long reviewedAtMs;
     private long slowAtMs;
     private long backoffMs;
@@ -84,17 +76,15 @@ final class Checkup {
 
     /** Whether it is slow, or may soon be found so. */
     boolean isSuspect() {
-        return evidenceMs > 0;
+        return slow.hasEvidence();
     }
 
     /** {@code others} are those of the replicas that have lately been heard. */
     void review(Reading own, Collection<Vitals> others, long nowMs) {
-        boolean starved = starvation.review(own, others, slowness != null && onlyStarved, nowMs);
-        String symptom = symptom(own, others);
-        onlyStarved = symptom == null && (starved || onlyStarved);
-        weigh(
-                symptom == null && starved ? ReplicaView.SHORT_OF_CPU : symptom,
-                Math.min(MOST_EVIDENCE_MS, nowMs - reviewedAtMs));
+        slow.weigh(symptom(own, others), nowMs - reviewedAtMs);
+        boolean seemsStarved = starvation.review(own, others, starved.verdict() != null, nowMs);
+        starved.weigh(seemsStarved ? ReplicaView.SHORT_OF_CPU : null, nowMs - reviewedAtMs);
+        String slowness = slow.verdict() != null ? slow.verdict() : starved.verdict();
         reviewedAtMs = nowMs;
         List<String> ailments = new ArrayList<>();
         if (slowness != null) {
@@ -120,7 +110,7 @@ final class Checkup {
     /** With nobody to compare with, a replica that was slow stays so until its own figures are good. */
     private @Nullable String symptom(Reading own, Collection<Vitals> others) {
         if (others.isEmpty()) {
-            return isWorthComparing(own) ? slowness : null;
+            return isWorthComparing(own) ? slow.verdict() : null;
         }
         // A starved process is also late to write, which is not its disk's fault.
         double diskMs = own.syncMs - FAR_SLOWER_TIMES * Math.max(own.lateMs, vitals.lateMs());
@@ -128,19 +118,9 @@ final class Checkup {
             return ReplicaView.SLOW_DISK;
         }
         // Under equal quotas only the leader is throttled. So the other must have shown that it can get more.
-        boolean starved = own.cores < BUSY_CORES
+        boolean throttled = own.cores < BUSY_CORES
                 && holdsForHalf(others, other -> wakesFarLater(own.lateMs, other) && other.peakCores() > 2 * own.cores);
-        return starved ? ReplicaView.SHORT_OF_CPU : null;
-    }
-
-    /** A good reading outweighs two bad ones, so hiccups do not add up. */
-    private void weigh(@Nullable String symptom, long elapsedMs) {
-        evidenceMs = Math.max(0, Math.min(CONFIRM_MS, evidenceMs + (symptom != null ? elapsedMs : -2 * elapsedMs)));
-        if (evidenceMs == 0) {
-            slowness = null;
-        } else if (evidenceMs == CONFIRM_MS && symptom != null) {
-            slowness = symptom;
-        }
+        return throttled ? ReplicaView.SHORT_OF_CPU : null;
     }
 
     /**
@@ -153,10 +133,10 @@ final class Checkup {
             return Optional.empty();
         }
         Map<String, Vitals> able = new LinkedHashMap<>(followers);
-        if (slowness != null && onlyStarved) {
+        if (starved.verdict() != null && slow.verdict() == null) {
             // It still has the cores to follow, so it counts towards its successor's majority.
             starvation.keepTheAblest(able);
-        } else if (slowness != null) {
+        } else if (slow.verdict() != null) {
             able.values().removeIf(other -> other.slow() || !isFarQuicker(other));
             // Without a quick majority, the successor's commits would wait for a slow replica all the same.
             if (!isMajority.test(able.keySet())) {
@@ -188,7 +168,7 @@ final class Checkup {
     /** It counts as failed until {@link #follows}. One that is tried again adds nothing to the backoff. */
     void handedOver() {
         retryAtMs = reviewedAtMs + (FIRST_RETRY_MS << Math.min(failedHandovers++, MOST_DOUBLINGS));
-        if (slowness != null && !backingOff) {
+        if (vitals.slow() && !backingOff) {
             backingOff = true;
             backoffMs = Math.min(LONGEST_BACKOFF_MS, Math.max(FIRST_BACKOFF_MS, 2 * backoffMs));
         }

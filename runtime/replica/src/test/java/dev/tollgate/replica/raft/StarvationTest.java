@@ -25,6 +25,9 @@ class StarvationTest {
         starved.stolenShare = 0.5;
         cell.pass(5);
         assertThat(cell.leader).isSameAs(cell.machines.get(1));
+        starved.syncMs = 400;
+        cell.pass(1.5);
+        starved.syncMs = 0;
         cell.pass(600);
         assertThat(starved.ailments()).containsExactly(ReplicaView.SHORT_OF_CPU);
         assertThat(cell.handovers + cell.handbacks).isOne();
