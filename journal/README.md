@@ -69,6 +69,8 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Failover and cold starts](failover.md)
 - [A follower that is ready to lead](ready-to-lead.md)
 - [Replicas that are slow or nearly full, but not dead](sick-nodes.md)
+- [A leader on a starved machine](starved-leaders.md)
+- [Cold code](cold-code.md)
 - [Storing decisions for ever](storage.md)
 - [A packed log, and the history in segments](segments.md)
 - [The archive](archive.md)

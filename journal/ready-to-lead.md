@@ -95,5 +95,50 @@ I modelled the second with four real `Throttle`s before a queue that serves 9,00
 
 The last row has the shape of the real run. The stand-in has no throttles, and recovers in 4.5 s. Three real sites at 2,000 a second did not show it: they recovered in 3 s, with 900 such answers.
 
-The cure to try is that the leader tells a node of a query that it holds for a silent site, as it does of one that waits for room. It must do so only while other sites answer promptly.
-Otherwise an overloaded leader, to which every site seems silent, would open the throttles that protect it. That needs a run on many machines, and `faults flood` again.
+## Queries that need the dead site
+
+The real successor's profile settles which of the two it was. Over 10 s its thread ran for 34% of the time, its planners for 35%, and its compilers for 80% of one core of six. So it was mostly not being sent queries.
+
+### Why they were kept for 4 s
+
+The 3,467 slowest spent 1.9 s waiting and 1.8 s queueing to be planned again. By the code, three rules added up.
+
+| rule | why it lasted | now |
+| --- | --- | --- |
+| An `unreachable` refusal waits up to 1 s while anything has just fallen silent. | A dead site's links are found silent one by one, as the patrol reaches them, and each began the second anew. | Such a link is no news. A query that cannot do without a site has only that site's grace. |
+| A leader that is behind believes a silence only after 2 s in which others answered. | That held for each link in the refusal, from when it was found. | A link is down with its site. A query that needs a site which is down is refused, whatever else seems silent. |
+| Those 2 s began with the new leader. | The site had been silent through the election too. | A site that has never answered this leader needs 1 s, if others answer in time. |
+
+With the stand-in at `small rate=25000 loss=0.5 seconds=9 election=1.7 slow=3`, once each, which has no throttles:
+
+| | before | after |
+| --- | --- | --- |
+| the p99 of queries sent at the loss | 5.8 s | 4.5 s |
+| the p99 is under 300 ms again after | 6.0 s | 4.5 s |
+
+The three were not measured one by one.
+
+### The leader says which queries it keeps
+
+It sends the notice that it already had for queries that wait for room, and the node takes the query out of its throttle. It does so only if the refusal names something silent, and most echoes of the last half second were in time.
+A flood of such queries is still counted until each has been planned, and those that are planned again go before it, so the throttle closes as before.
+
+A node could instead leave out the queries that later ones have overtaken, with no message. But a leader serves tenants in turn, so a flooding tenant's queries are all overtaken, and would pass unthrottled.
+
+`LostSiteThroughThrottlesTest` has four real throttles, an outage of 1.7 s, half the peak, and 60 to 300 ms for probes and commits. Its times are those of the queries that do not need the site.
+
+| kept for, s | normal after, s: not told | told | answers of 429: not told | told |
+| --- | --- | --- | --- | --- |
+| 0 | 2.3 | 2.3 | 3,096 | 3,096 |
+| 1.5 | 3.2 | 2.3 | 5,203 | 3,294 |
+| 2.5 | 4.2 | 2.3 | 10,138 | 3,294 |
+| 5 | 9.5 | 2.3 | 45,159 | 3,294 |
+
+The price is that every submit now asks for the notice, which costs the leader's node one entry in a map.
+
+**What is left.** A query that needs the dead site cannot be refused before the election, 0.5 s of silence and 1 s of grace have passed, which is 3.2 s. And at 70% of the peak, an outage of 1.7 s takes 5.6 s to make up, unless some queries get 429. None of this has run on real machines.
+
+### The flood's 64%
+
+It did not come back. Before these changes, one run decided 2,419 a second in the flood, against a peak of 1,960. The replicas' one core was full both times, so no throttle left them idle.
+Their collectors took 15 to 25% of it in the flood, on heaps that start at 48 MB, and 2% after it. The driver took 1.5 of the four cores, and may run on the replicas' one. So the ratio mostly measures the rig.

@@ -62,7 +62,7 @@ the successor's sensors are replaced, and it tells of no slowness, as one of 0.5
 
 ## Left open
 
-- A leader that gets half a core or more keeps the lead, however much it needs.
+- A leader that gets half a core or more has [a rule of its own](starved-leaders.md).
 - A quota that suffices for a follower but not for a leader looks mended after the handover. The lead then goes back, after a pause that doubles up to an hour.
 - The successor is the first by name, not the nearest to a quick majority.
 - Slow networks and starved agents are not measured.
