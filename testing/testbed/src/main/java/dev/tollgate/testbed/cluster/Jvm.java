@@ -15,6 +15,9 @@ public final class Jvm {
     /** With fewer, the optimizing compilers of a whole cluster take more time than they ever give back. */
     private static final int CORES_FOR_FULL_SPEED = 8;
 
+    /** A replica would start that many. Where all of them do not fit, they only take the cores from the cluster's work. */
+    private static final int CORES_FOR_A_REPLICAS_COMPILERS = 4;
+
     private static final int CORES = Runtime.getRuntime().availableProcessors();
 
     /** The optimizing compiler is done in a fraction of the time, and a fresh cluster waits for little else. */
@@ -82,6 +85,9 @@ public final class Jvm {
         if (role.equals("replica")) {
             tuning.addAll(List.of(
                     "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:ActiveProcessorCount=" + Math.min(CORES, 8)));
+            if (alike * CORES_FOR_A_REPLICAS_COMPILERS > CORES) {
+                tuning.add("-XX:CICompilerCount=2");
+            }
             tuning.addAll(Heap.ofReplica(Heap.machineMb(), alike, given));
         } else {
             tuning.addAll(
