@@ -46,7 +46,13 @@ So the lead moves when the thread loses half, and a follower can get 1.5 times a
 
 `faults starved-leader` gives each of three replicas a core, offers 30% of the peak, and puts three spinning processes on the leader's core. That is harsher than the real case. The machine was busy, at a load of 55 to 130.
 
-RUNS
+| form | another leads after, s | median and p99 until 5 s after that, s | from then on, s | verdict |
+| --- | --- | --- | --- | --- |
+| the first | 6.3 | 0.89, 6.1 | 0.13, 0.23 | It missed the 6 s. |
+| with the latest reading first, and a cheaper warning | 5.4 | 0.67, 6.2 | 0.13, 0.26 | It failed: see below. |
+| the present one | 5.1 | 0.61, 4.8 | 0.13, 0.27 | It passed. |
+
+In all three the lead stayed at the peak and with every core crowded, it moved once, and no holder lost its lease.
 
 ## What I got wrong
 

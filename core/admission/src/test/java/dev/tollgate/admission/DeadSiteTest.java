@@ -33,7 +33,15 @@ class DeadSiteTest {
         cell.at(5, () -> cell.deadSites.add("s3"));
         cell.submit(5, reading("finds out", "s3"), 1);
         cell.submit(5.8, reading("dead", "s1"), 1);
-        cell.submit(5.8, Query.builder("result", 10, List.of(new Input("", List.of("s0"), 1, 1, 1, false, null, null, null, Map.of()))).resultSite("s1").build(), 1);
+        cell.submit(
+                5.8,
+                Query.builder(
+                                "result",
+                                10,
+                                List.of(new Input("", List.of("s0"), 1, 1, 1, false, null, null, null, Map.of())))
+                        .resultSite("s1")
+                        .build(),
+                1);
         cell.submit(5.8, reading("either", "s1", "s3"), 1);
         cell.at(6.2, () -> cell.deadSites.remove("s3"));
         cell.runUntil(8);

@@ -3,10 +3,10 @@ package dev.tollgate.admission.state;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.RoundTrips;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ToLongFunction;
-import dev.tollgate.model.RoundTrips;
 
 /** When a site, link or cell counts as silent, and for how long the last one to fall silent may be expected back. */
 public final class Silences {
@@ -51,7 +51,8 @@ public final class Silences {
         String resultSite = query.resultSite();
         long first = Timeline.NEVER;
         for (Input input : query.inputs()) {
-            first = Math.min(first, input.sites().stream().mapToLong(lostAt).max().orElse(Timeline.NEVER));
+            first = Math.min(
+                    first, input.sites().stream().mapToLong(lostAt).max().orElse(Timeline.NEVER));
             if (resultSite != null && input.outputGb() > 0) {
                 first = Math.min(first, lostAt.applyAsLong(resultSite));
             }

@@ -3,6 +3,7 @@ package dev.tollgate.admission.liveness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Ledger;
@@ -10,24 +11,25 @@ import dev.tollgate.ledger.MemoryHistory;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
-import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
-import org.junit.jupiter.api.Test;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.Policies;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class StallDetectorTest {
     private static final long PERIOD = 100 * Timeline.MILLISECOND;
     private static final Topology TOPOLOGY = new Topology(
-            List.of(new Site("fra", "eu", 1, 8), new Site("ams", "eu", 1, 8)), List.of(new Link("fra", "ams", 10, 0.02, 10)), List.of(new TenantLimit("t", 4.0, null, null)));
+            List.of(new Site("fra", "eu", 1, 8), new Site("ams", "eu", 1, 8)),
+            List.of(new Link("fra", "ams", 10, 0.02, 10)),
+            List.of(new TenantLimit("t", 4.0, null, null)));
 
     private final LeaderContext context = LeaderContext.open(
             new Ledger(Snapshot.founding(ClusterConfig.found(TOPOLOGY), 0), new MemoryHistory())
@@ -60,7 +62,12 @@ class StallDetectorTest {
     void aDeadSitesLinksAreDownWithItHoweverLateTheyAreFoundSilent() {
         ResourceState link = context.states().get(context.states().estate().link(0, 1));
         Decision.Rejection refusal = new Decision.Rejection(
-                "q", Reasons.UNREACHABLE, true, null, List.of(new Decision.Blocker(link.resource().name(), 1, 0)), "");
+                "q",
+                Reasons.UNREACHABLE,
+                true,
+                null,
+                List.of(new Decision.Blocker(link.resource().name(), 1, 0)),
+                "");
         context.states().named("fra").setReachable(false);
         reviewWhileBusy(19);
         link.setReachable(false);

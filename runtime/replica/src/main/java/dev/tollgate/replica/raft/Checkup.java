@@ -27,7 +27,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class Checkup {
     /** What this replica has measured since the last review. {@code cores} is how many its process has used. */
-    record Reading(double syncMs, double lateMs, double cores, boolean full, boolean leads, @Nullable CoreSupply supply) {}
+    record Reading(
+            double syncMs,
+            double lateMs,
+            double cores,
+            boolean full,
+            boolean leads,
+            @Nullable CoreSupply supply) {}
 
     private static final double FAR_SLOWER_TIMES = 4;
 

@@ -110,7 +110,15 @@ final class CoreMeter {
         String boot = Files.readString(proc.resolve("sys/kernel/random/boot_id"));
         long place = ((long) boot.hashCode() << Integer.SIZE) + allowed.hashCode();
         return new Counters(
-                nowMs, processMs, place, cores, all, idle, stolen, Long.parseLong(thread[0]), Long.parseLong(thread[1]));
+                nowMs,
+                processMs,
+                place,
+                cores,
+                all,
+                idle,
+                stolen,
+                Long.parseLong(thread[0]),
+                Long.parseLong(thread[1]));
     }
 
     private BitSet allowedCores() throws IOException {

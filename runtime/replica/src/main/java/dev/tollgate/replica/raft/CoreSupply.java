@@ -40,8 +40,7 @@ public record CoreSupply(long place, double used, double obtainable, double stol
 
     /** Whether the other would be short of cores if it had this one's work. */
     boolean wouldStarve(CoreSupply other) {
-        return hasMoreThan(other)
-                && used > Math.max(ALWAYS_OBTAINABLE, COMFORTABLE_SHARE * other.obtainable);
+        return hasMoreThan(other) && used > Math.max(ALWAYS_OBTAINABLE, COMFORTABLE_SHARE * other.obtainable);
     }
 
     private boolean exceeds(CoreSupply other, double times) {

@@ -188,7 +188,10 @@ final class Fitness {
         }
         vitals = checkup.vitals();
         keepsLead = vitalsOf(members.preferred()).filter(checkup::keepsLeadFrom).isPresent();
-        boolean hasNews = Checkup.isWorthComparing(reading) || Starvation.isStrained(reading.supply()) || !vitals.wantsLead() || !told.wantsLead();
+        boolean hasNews = Checkup.isWorthComparing(reading)
+                || Starvation.isStrained(reading.supply())
+                || !vitals.wantsLead()
+                || !told.wantsLead();
         if (hasNews && (log.leads() || nowMs - toldAtMs >= FOLLOWER_TELLS_EVERY_MS)) {
             told = vitals;
             toldAtMs = nowMs;

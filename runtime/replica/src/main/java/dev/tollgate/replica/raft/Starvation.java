@@ -57,7 +57,8 @@ final class Starvation {
         if (latest == null || mine == null || !leads) {
             holdsOn = false;
             inVainAtMs = NEVER;
-            return wasStarved && (onTrial || (mine != null && suppliesOf(others).anyMatch(other -> other.wouldStarve(mine))));
+            return wasStarved
+                    && (onTrial || (mine != null && suppliesOf(others).anyMatch(other -> other.wouldStarve(mine))));
         }
         // The latest reading is noisy, and the smoothed one lags, so each has to agree.
         boolean starved = isStrained(mine)

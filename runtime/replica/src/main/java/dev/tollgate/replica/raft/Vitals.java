@@ -14,7 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param backingOff it gave up the lead for slowness, and has not been well for long
  * @param supply null on a system that does not show it
  */
-record Vitals(double syncMs, double lateMs, double peakCores, List<String> ailments, boolean backingOff, @Nullable CoreSupply supply) {
+record Vitals(
+        double syncMs,
+        double lateMs,
+        double peakCores,
+        List<String> ailments,
+        boolean backingOff,
+        @Nullable CoreSupply supply) {
     /** For the log. The generated one is linked at its first use, which takes a starved process half a second. */
     @Override
     public String toString() {

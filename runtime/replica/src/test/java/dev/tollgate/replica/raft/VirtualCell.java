@@ -23,7 +23,6 @@ final class VirtualCell {
     /** The cores that the leader would use if it could. A follower needs a third as many. */
     double leadersNeed;
 
-
     boolean idle;
 
     private final SplittableRandom random;
@@ -61,7 +60,9 @@ final class VirtualCell {
                     handovers++;
                 });
         Machine preferred = machines.get(0);
-        if (leader.equals(preferred) || !preferred.checkup.vitals().wantsLead() || leader.checkup.keepsLeadFrom(preferred.told)) {
+        if (leader.equals(preferred)
+                || !preferred.checkup.vitals().wantsLead()
+                || leader.checkup.keepsLeadFrom(preferred.told)) {
             probationSinceMs = nowMs;
         } else if (nowMs - probationSinceMs >= RaftTuning.DEFAULT.probation().toMillis()) {
             leader = preferred;
@@ -129,23 +130,30 @@ final class VirtualCell {
         private CoreSupply supply() {
             double need = leadersNeed * (equals(leader) ? 1 : 1 / 3.0);
             double wanted = Math.min(machineCores, need * 4 / 3);
-            double stolen = Math.min(0.9, Math.max(stolenShare * hostsRandom.nextDouble(0.75, 1.25), 1 - hostsCap / Math.max(0.1, wanted)));
+            double stolen = Math.min(
+                    0.9,
+                    Math.max(stolenShare * hostsRandom.nextDouble(0.75, 1.25), 1 - hostsCap / Math.max(0.1, wanted)));
             double load = Math.min(1, wanted / (1 - stolen) / machineCores);
             double used = load * machineCores * (1 - stolen) * 3 / 4;
-            double lost = equals(leader) ? 0.45 * load * load + 0.3 * load * stolen / (1 - stolen) + (load == 1 ? 0.2 : 0) : 0;
-            return new CoreSupply(place, used, used + (1 - load) * machineCores * (1 - stolen), stolen, Math.min(1, lost));
+            double lost = equals(leader)
+                    ? 0.45 * load * load + 0.3 * load * stolen / (1 - stolen) + (load == 1 ? 0.2 : 0)
+                    : 0;
+            return new CoreSupply(
+                    place, used, used + (1 - load) * machineCores * (1 - stolen), stolen, Math.min(1, lost));
         }
 
         private void look() {
             checkup.review(
-                    new Checkup.Reading((double) delays.syncMs(), delays.takeLateMs(), cores, full, equals(leader), supply()),
+                    new Checkup.Reading(
+                            (double) delays.syncMs(), delays.takeLateMs(), cores, full, equals(leader), supply()),
                     others().values(),
                     nowMs);
             if (!equals(leader)) {
                 checkup.follows();
             }
             // A strained leader polls the others at each look.
-            if (nowMs % POLL_MS == 0 || Starvation.isStrained(leader.checkup.vitals().supply())) {
+            if (nowMs % POLL_MS == 0
+                    || Starvation.isStrained(leader.checkup.vitals().supply())) {
                 told = checkup.vitals();
             }
         }

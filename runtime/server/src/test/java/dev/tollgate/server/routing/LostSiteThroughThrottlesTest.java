@@ -81,6 +81,7 @@ class LostSiteThroughThrottlesTest {
         } else if (endsAtMs - call.firstSentMs > 600) {
             lastSlowSentMs = Math.max(lastSlowSentMs, call.firstSentMs);
         }
-        agenda.add(new Event(endsAtMs, () -> call.node.leave(call.tenant, DECIDED, CLOCK_MS + open.enteredMs, CLOCK_MS + nowMs)));
+        agenda.add(new Event(
+                endsAtMs, () -> call.node.leave(call.tenant, DECIDED, CLOCK_MS + open.enteredMs, CLOCK_MS + nowMs)));
     }
 }

@@ -1,26 +1,17 @@
 package dev.tollgate.testbed.faults;
 
-import static java.util.Objects.requireNonNullElse;
 import dev.tollgate.client.BlockingClient;
+import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.model.Cell;
-import dev.tollgate.model.Topology;
-import dev.tollgate.testbed.faults.Saboteur.Fault;
-import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import dev.tollgate.client.ClientClock;
 import dev.tollgate.model.Problem;
 import dev.tollgate.testbed.cluster.Poll;
+import dev.tollgate.testbed.faults.Saboteur.Fault;
+import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 
 /** Each replica has a core to itself, as if on a machine of its own, until other processes come to share it. */
 final class NoisyNeighbours {
@@ -96,15 +87,17 @@ final class NoisyNeighbours {
                 "the lead then stays with " + successor.name());
         stage.verdict.require(
                 stage.capacity().problems().stream()
-                        .anyMatch(one -> one.subject().equals(first.name())
-                                && one.kind().equals(Problem.REPLICA_SLOW)),
+                        .anyMatch(one ->
+                                one.subject().equals(first.name()) && one.kind().equals(Problem.REPLICA_SLOW)),
                 "the problems say that " + first.name() + " is slow");
         long endedUs = surge.offer(rate, 0);
         fault.repair();
         Sample all = surge.end();
         long settledUs = movedUs + 5 * SECOND_US;
-        stage.verdict.note("before: " + all.sentIn(crowdedUs - 4 * SECOND_US, crowdedUs).figures());
-        stage.verdict.note("until 5 s after the move: " + all.sentIn(crowdedUs, settledUs).figures());
+        stage.verdict.note(
+                "before: " + all.sentIn(crowdedUs - 4 * SECOND_US, crowdedUs).figures());
+        stage.verdict.note(
+                "until 5 s after the move: " + all.sentIn(crowdedUs, settledUs).figures());
         stage.verdict.note("from then on: " + all.sentIn(settledUs, endedUs).figures());
     }
 

@@ -1,7 +1,5 @@
 package dev.tollgate.testbed.faults;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.deploy.ClusterFile.Node;
@@ -9,14 +7,9 @@ import dev.tollgate.model.Cell;
 import dev.tollgate.model.Topology;
 import dev.tollgate.testbed.faults.Saboteur.Fault;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Scripts that take one cell to its highest rate, and past it. Its replicas get few cores, so that one machine can. */
