@@ -101,6 +101,9 @@ public enum Capability {
     /** An agent may probe the sites and links around it for all leaders at once. */
     PROBE_HUBS(FeatureLevel.FIVE),
 
+    /** The agent that a client calls may start the query's probes. */
+    EARLY_PROBES(FeatureLevel.FIVE),
+
     /** A topology may list over 1,000 tenants. */
     MANY_TENANTS(FeatureLevel.FIVE),
 

@@ -19,6 +19,7 @@ import java.net.ServerSocket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -206,7 +207,7 @@ class RoutingTest {
         nodes.start(second, "iad-1");
         assertThat(provesLink(1)).isTrue();
         List<Message.Stop> onward = List.of(new Message.Stop("iad", List.of(), null));
-        second.network.sendToSite("fra", new Message.Probe("second", 1, 2, List.of(), null, onward, null, null));
+        second.network.sendToSite("fra", new Message.Probe("second", 1, 2, List.of(), null, onward, null, null, null));
 
         Message.Echo echo;
         do {
@@ -233,6 +234,23 @@ class RoutingTest {
                 .extracting(found -> found.visit().site() + found.reached())
                 .containsExactly("fra[iad]", "iad[fra]");
         assertThat(second.network.probes().of(ProbeCounts.Way.HUB)).isOne();
+    }
+
+    @Test
+    void anEarlyProbesTicketComesBackFromTheSiteAndOverItsLink() throws Exception {
+        nodes.start(second, "iad-1");
+        assertThat(provesLink(1)).isTrue();
+        second.network.sendToSite(
+                "fra", new Message.Probe("second", 1, 2, List.of("iad"), null, null, null, null, -7L));
+
+        List<String> answered = new ArrayList<>();
+        while (answered.size() < 2) {
+            Message.Echo echo = (Message.Echo) nextBesidesStandbyEchoes(Duration.ofSeconds(20));
+            if (echo.nonce() == 2) {
+                answered.add(echo.to() + " " + echo.ticket());
+            }
+        }
+        assertThat(answered).containsExactlyInAnyOrder("fra -7", "iad -7");
     }
 
     private boolean provesLink(long nonce) throws InterruptedException {

@@ -48,6 +48,7 @@ final class Lane implements Watcher {
         if (!outages.any()) {
             world.promiseCalm();
         }
+        world.probeEarly();
         world.setNewsDelay(Scheduler.micros(options.newsDelayS()));
     }
 

@@ -40,13 +40,23 @@ public final class Agent {
     public void receive(Message message, long healthyMillicores, @Nullable LiveWorkers workers) {
         if (message instanceof Message.Probe probe) {
             answerOrPassOn(probe, new Message.Visit(site, healthyMillicores, clock.get(), workers));
-            Message.Crossing crossing = new Message.Crossing(probe.replyTo(), probe.epoch(), probe.nonce(), site);
+            Message.Crossing crossing =
+                    new Message.Crossing(probe.replyTo(), probe.epoch(), probe.nonce(), site, probe.ticket());
             probe.neighbours().forEach(neighbour -> network.sendAcrossLink(neighbour, crossing));
         } else if (message instanceof Message.Crossing crossing) {
             network.sendToNode(
                     crossing.replyTo(),
                     new Message.Echo(
-                            crossing.epoch(), crossing.nonce(), crossing.from(), site, healthyMillicores, clock.get()));
+                            crossing.epoch(),
+                            crossing.nonce(),
+                            crossing.from(),
+                            site,
+                            healthyMillicores,
+                            clock.get(),
+                            null,
+                            null,
+                            null,
+                            crossing.ticket()));
         }
     }
 
@@ -69,6 +79,7 @@ public final class Agent {
                         next.reservations(),
                         onward.subList(1, onward.size()),
                         behind,
+                        null,
                         null));
     }
 }

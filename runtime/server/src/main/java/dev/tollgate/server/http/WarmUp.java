@@ -34,7 +34,7 @@ public final class WarmUp {
         }
         Json.bytes(new BatchResults.Result(0, 200, null, record));
         carry(new Message.Probe("a", 0, 0, List.of("b")));
-        carry(new Message.Crossing("a", 0, 0, "b"));
+        carry(new Message.Crossing("a", 0, 0, "b", null));
         carry(new Message.Echo(0, 0, "a", "b", 0));
     }
 

@@ -348,7 +348,8 @@ final class CellRoute {
         if (call.request instanceof Request.Submit submit) {
             // A new leader cannot know how much of a deadline was spent at the last one.
             long spentHereMs = submit.query().mayHaveDeadline() ? submit.timeoutMs() - call.deadline.remainingMs() : 0;
-            return new Request.Submit(submit.query(), timeoutMs, asker, submit.waitedMs() + spentHereMs);
+            return new Request.Submit(
+                    submit.query(), timeoutMs, asker, submit.waitedMs() + spentHereMs, submit.ticket());
         }
         return call.request instanceof Request.Resume resume
                 ? new Request.Resume(resume.id(), resume.holder(), timeoutMs, asker)

@@ -1,8 +1,11 @@
 package dev.tollgate.server.routing;
 
 import dev.tollgate.admission.Message;
+import dev.tollgate.admission.Request;
 import dev.tollgate.admission.liveness.Hub;
+import dev.tollgate.admission.liveness.Scout;
 import dev.tollgate.ledger.ClockReading;
+import dev.tollgate.model.Estate;
 import dev.tollgate.spare.sites.CellReservations;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
@@ -26,6 +29,9 @@ final class SiteAgent implements Hub.Wires {
 
     private final Hub hub;
 
+    /** Its calls are kept apart by the same lock. */
+    private final Scout scout;
+
     SiteAgent(
             Vertx vertx,
             NodeConfig config,
@@ -37,7 +43,9 @@ final class SiteAgent implements Hub.Wires {
         this.switchboard = switchboard;
         this.reservations = reservations;
         probes = new HeldProbes(vertx, health);
-        long run = new SecureRandom().nextLong();
+        SecureRandom dice = new SecureRandom();
+        scout = new Scout(config.site(), switchboard::siteOf, this::sendToSite, dice::nextLong);
+        long run = dice.nextLong();
         hub = new Hub(
                 config.name(),
                 config.site(),
@@ -48,8 +56,20 @@ final class SiteAgent implements Hub.Wires {
     void receive(Message message) {
         if (message instanceof Message.Probe probe) {
             probe.reports().forEach(reservations);
+            synchronized (probes) {
+                scout.hear(probe);
+            }
         }
         probes.answer(count -> hub.receive(message, count.millicores(), count.workers()));
+    }
+
+    Request.Submit sendAhead(Request.Submit submit, int cell, Estate estate) {
+        if (!Scout.mayServe(submit.query(), cell, estate)) {
+            return submit;
+        }
+        synchronized (probes) {
+            return scout.sendAhead(submit, cell, estate, Monotonic.micros());
+        }
     }
 
     @Override

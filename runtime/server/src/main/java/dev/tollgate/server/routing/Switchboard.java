@@ -74,7 +74,7 @@ public final class Switchboard implements Agent.Network {
     private volatile Peers peers;
     private volatile Runnable behind = () -> {};
     private volatile @Nullable ReplicaHandler desk;
-    private volatile Consumer<Message> agent = message -> {};
+    private volatile @Nullable SiteAgent agent;
     private volatile BiConsumer<SpareMessage, Consumer<SpareMessage>> spare = (message, back) -> {};
 
     public Switchboard(EventLoops loops, NodeConfig config, @Nullable Tls tls, Sightings sightings) {
@@ -194,7 +194,7 @@ public final class Switchboard implements Agent.Network {
 
     /** Makes this process answer the probes for its site, each once its healthy millicores have been counted. */
     public void serveAsAgent(Supplier<Optional<SiteHealth.Count>> health, Consumer<CellReservations> reservations) {
-        agent = new SiteAgent(loops.vertx(), config, this, health, reservations)::receive;
+        agent = new SiteAgent(loops.vertx(), config, this, health, reservations);
     }
 
     /** Sets who gets the messages about spare, each with the way back to its sender. */
@@ -226,7 +226,17 @@ public final class Switchboard implements Agent.Network {
 
     /** Answers exactly once, on any thread, by the deadline. */
     public void ask(int cell, Request request, Estate estate, Deadline deadline, Consumer<Answer> done) {
-        routes.get(cell).shedder.ask(request, estate, deadline, done);
+        SiteAgent here = agent;
+        Request sent = here != null && request instanceof Request.Submit submit
+                ? here.sendAhead(submit, cell, estate)
+                : request;
+        routes.get(cell).shedder.ask(sent, estate, deadline, done);
+    }
+
+    @Nullable
+    String siteOf(String node) {
+        NodeConfig.Peer peer = peers.named(node);
+        return peer == null ? null : peer.site();
     }
 
     /** From the leader in this process. */
@@ -424,7 +434,10 @@ public final class Switchboard implements Agent.Network {
                 }
             }
         } else if (envelope instanceof Envelope.Tell tell) {
-            agent.accept(tell.message());
+            SiteAgent here = agent;
+            if (here != null) {
+                here.receive(tell.message());
+            }
         } else if (envelope instanceof Envelope.Ask ask) {
             back.send(new Envelope.Declined(ask.cell(), ask.call(), config.name(), "Its replicas are starting."));
         }

@@ -73,6 +73,9 @@ public final class OldNodesCanRead implements Invariant {
         if (!raised && message instanceof Message.Echo echo && echo.findings() != null) {
             throw new Violation(this, "a hub was asked before the feature level rose");
         }
+        if (!raised && message instanceof Message.Echo echo && echo.ticket() != null) {
+            throw new Violation(this, "an agent probed early before the feature level rose");
+        }
         if (!raised && message instanceof Message.Gossip gossip && gossip.awaited() != null) {
             throw new Violation(this, "cell " + gossip.cell() + " told of its waiters before the feature level rose");
         }

@@ -69,7 +69,8 @@ class ProbeHubSeedsTest {
                 echo.clock(),
                 echo.workers(),
                 echo.behind(),
-                findings);
+                findings,
+                echo.ticket());
     }
 
     private static void assertCaught(Class<?> checker, Supplier<Tampering> bug) {

@@ -120,7 +120,7 @@ class ProbeToursTest {
             return List.of(
                     echo,
                     new Message.Echo(
-                            echo.epoch(), echo.nonce(), "s15", "s15", Long.MAX_VALUE, null, null, behind, null));
+                            echo.epoch(), echo.nonce(), "s15", "s15", Long.MAX_VALUE, null, null, behind, null, null));
         }));
         assertThatThrownBy(() -> burst(1))
                 .isInstanceOf(Violation.class)

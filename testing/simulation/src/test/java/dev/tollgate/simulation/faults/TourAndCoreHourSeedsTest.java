@@ -74,7 +74,8 @@ class TourAndCoreHourSeedsTest {
                 echo.clock(),
                 echo.workers(),
                 stops,
-                echo.findings());
+                echo.findings(),
+                echo.ticket());
     }
 
     private static void assertCaught(Class<?> checker, Tampering bug) {
