@@ -21,16 +21,22 @@ import java.util.function.ToLongFunction;
 /**
  * What a follower of a large estate spends on a log that {@code stand-in record=FILE} has written: its small batches, loans,
  * quotas and groups, with all its leases live. Arguments: FILE FOLDER PASSES TIMED_SECONDS, which are the log's last.
+ * To compare collectors, a fifth gives the KiB of garbage for each decision. A leader makes about 90.
  */
 public final class RecordedCost {
     private final List<byte[]> log = new ArrayList<>();
     private final List<Long> timesMs = new ArrayList<>();
     private final Map<String, Long> records = new TreeMap<>();
 
-    private RecordedCost() {}
+    private final byte[][] garbage = new byte[1][];
+    private final int garbageKib;
+
+    private RecordedCost(int garbageKib) {
+        this.garbageKib = garbageKib;
+    }
 
     public static void main(String[] arguments) throws IOException {
-        RecordedCost cost = new RecordedCost();
+        RecordedCost cost = new RecordedCost(arguments.length > 4 ? Integer.parseInt(arguments[4]) : 0);
         Snapshot founding = RecordedLog.read(Path.of(arguments[0]), cost::add);
         System.out.printf("%d batches: %s%n", cost.log.size(), cost.records);
         for (int pass = Integer.parseInt(arguments[2]); pass > 0; pass--) {
@@ -80,16 +86,22 @@ public final class RecordedCost {
     }
 
     /** A method of its own, so that a profile can tell this part. */
-    private static void timed(List<byte[]> batches, Ledger ledger, DiskHistory history, Activity activity) {
+    private void timed(List<byte[]> batches, Ledger ledger, DiskHistory history, Activity activity) {
         batches.forEach(bytes -> apply(bytes, ledger, history, activity));
     }
 
-    private static void apply(byte[] bytes, Ledger ledger, DiskHistory history, Activity activity) {
+    private void apply(byte[] bytes, Ledger ledger, DiskHistory history, Activity activity) {
+        long before = decisions(ledger.tally());
         EncodedBatch encoded = EncodedBatch.read(bytes.clone());
         ledger.follow(encoded.batch());
         history.endBatch(encoded);
         activity.applied(encoded.batch());
         ledger.digest();
+        byte[][] sink = garbage.clone();
+        for (long kib = garbageKib * (decisions(ledger.tally()) - before); kib > 0; kib--) {
+            sink[0] = new byte[1024];
+        }
+        garbage[0] = sink[0];
     }
 
     private static long decisions(Tally tally) {
