@@ -84,7 +84,10 @@ public final class Jvm {
         List<String> tuning = new ArrayList<>(Heap.hugePages());
         if (role.equals("replica")) {
             tuning.addAll(List.of(
-                    "-XX:+UseG1GC", "-XX:MaxGCPauseMillis=20", "-XX:ActiveProcessorCount=" + Math.min(CORES, 8)));
+                    "-XX:+UseG1GC",
+                    "-XX:MaxGCPauseMillis=20",
+                    "-XX:MaxTenuringThreshold=1",
+                    "-XX:ActiveProcessorCount=" + Math.min(CORES, 8)));
             if (alike * CORES_FOR_A_REPLICAS_COMPILERS > CORES) {
                 tuning.add("-XX:CICompilerCount=2");
             }
