@@ -104,6 +104,10 @@ class DecidersIT {
         assertThat(decided.stream().map(QueryRecord::decision).distinct()).hasSize(ids);
         assertThat(ended).allMatch(record -> record.lease().state() == Lease.State.COMPLETED);
         assertThat(audit().events()).isEqualTo(1 + 2 * ids);
+        // A node asks for the rest of a page that is full, too.
+        for (long after = 0; after <= 2 * ids; after++) {
+            assertThat(deciders.get(1).events(after, 0)).isEmpty();
+        }
     }
 
     @Test

@@ -29,6 +29,9 @@ public final class EtcdHistory {
     }
 
     public synchronized List<Event> events(long after, int limit) {
+        if (limit == 0) {
+            return List.of();
+        }
         if (after == 0) {
             return List.of(new Event.Amend(1, Instant.EPOCH, config));
         }
