@@ -98,6 +98,18 @@ class PlannerThreadsTest {
     }
 
     @Test
+    void anEarlyRefusalThatIsCancelledBeforeItsRoundEndsIsNotPlannedAgain() {
+        cell.earlyDrafts = 1;
+        cell.submit(1, query("all", 100_000), 100);
+        cell.submit(2, query("waits", 1).withMaxWaitS(60), 100);
+        cell.at(2.05, () -> cell.leader.request(new Request.Cancel("waits", null), answer -> {}, cell.now()));
+        cell.runUntil(3);
+
+        assertThat(cell.results.get("waits").outcome()).isEqualTo("cancelled");
+        assertThat(plannedByLeader).containsExactly("all");
+    }
+
+    @Test
     void aReplacementKeepsNoLaterQueryFromBeingDrafted() {
         cell.submit(1, query("old", 1), 100);
         cell.submit(2, query("replacement", 2).withReplaces("old"), 100);
