@@ -1,10 +1,10 @@
 package dev.tollgate.benchmarks.wire;
 
-import dev.tollgate.model.Decision;
 import dev.tollgate.formats.Json;
 import dev.tollgate.formats.JsonWriter;
 import dev.tollgate.formats.PlainJson;
 import dev.tollgate.formats.PlainQueries;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Query;
 import java.lang.management.ManagementFactory;
@@ -43,10 +43,12 @@ public final class JsonComparison {
     private static Event eventOf(int seq, Admitted value) {
         Instant time = Instant.ofEpochMilli(seq / EVENTS_PER_COMMIT);
         String id = value.query().id();
-        return new Event.Admit(seq, time, id, value.query(), new Decision.Admission(id, value.placement(), seq / 7.0, 1));
+        return new Event.Admit(
+                seq, time, id, value.query(), new Decision.Admission(id, value.placement(), seq / 7.0, 1));
     }
 
-    private static <T> void compare(String what, List<T> values, Function<T, Object> jackson, Function<T, Object> hand) {
+    private static <T> void compare(
+            String what, List<T> values, Function<T, Object> jackson, Function<T, Object> hand) {
         if (!values.stream().allMatch(value -> Objects.deepEquals(jackson.apply(value), hand.apply(value)))) {
             throw new IllegalStateException("The two differ in " + what + ".");
         }
