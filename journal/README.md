@@ -140,6 +140,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Planning ahead of the leader](planning-ahead.md)
 - [A leader that only checks and books](lean-leader.md)
 - [Single requests and the Java client](hand-offs.md)
+- [What limits one cell's rate](one-cells-rate.md)
 - [Pinning a long lease while it is booked](early-pins.md)
 - [Renewing once for each holder](lease-groups.md)
 - [The peer on etcd](peer.md)

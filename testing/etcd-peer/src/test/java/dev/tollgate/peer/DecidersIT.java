@@ -105,7 +105,7 @@ class DecidersIT {
         assertThat(ended).allMatch(record -> record.lease().state() == Lease.State.COMPLETED);
         assertThat(audit().events()).isEqualTo(1 + 2 * ids);
         // A node asks for the rest of a page that is full, too.
-        for (long after = 0; after <= 2 * ids; after++) {
+        for (long after = 0; after <= 2L * ids; after++) {
             assertThat(deciders.get(1).events(after, 0)).isEmpty();
         }
     }
