@@ -1,6 +1,7 @@
 package dev.tollgate.placement;
 
 import dev.tollgate.model.Query;
+import org.jspecify.annotations.Nullable;
 
 /** Prices as a solver sees them. Each result is used for one plan, on one thread. */
 public interface Tariff {
@@ -12,6 +13,14 @@ public interface Tariff {
      * #present} asks, and has the same weight on dollars.
      */
     Costs idle(Query query, AvailableCapacity room);
+
+    /**
+     * What it would pay on top of {@link #present}, or null for nothing. A toll can refuse a query, or move it to a place with
+     * no higher bill. No money is spent to avoid one.
+     */
+    default @Nullable Costs toll(Query query, AvailableCapacity room) {
+        return null;
+    }
 
     /**
      * A value with which a refused query would be admitted.

@@ -21,5 +21,7 @@ public enum Mechanism {
     /** The last hundredth of a resource is dear where several cells would race for it. */
     BRINK,
     /** Floors leave room for the bursts of queries that are worth far more for each core-second. */
-    PROTECTION
+    PROTECTION,
+    /** Floors leave room for the bursts of queries that must be done far sooner. */
+    TOLL
 }

@@ -73,7 +73,7 @@ final class PeerPressures {
             peer.report = isWhole ? report : PressureChanges.applied(report, peer.report);
             peer.hasGap = !isWhole && (peer.hasGap || (news[1] != peer.sentAtS && news[end] != peer.sentAtS));
             peer.wantsWhole = Double.isNaN(news[end + 1]);
-            peer.protection = Section.PROTECTION.in(figures);
+            peer.protection = Section.tail(figures);
             peer.sentAtS = news[end];
             peer.heardAtS = nowS;
             double delayS = (nowS - news[end + 1]) / 2;
@@ -100,7 +100,7 @@ final class PeerPressures {
                 || peer.toldOfS != earlierS
                 || nowS - peer.heardAtS > LONGEST_SILENCE_S;
         peer.toldOfS = toldOfS;
-        double[] figures = Section.PROTECTION.appendTo((isWhole ? told : changes).write(), protection);
+        double[] figures = Section.join((isWhole ? told : changes).write(), protection);
         DoubleBuffer news = DoubleBuffer.allocate((isWhole ? 0 : TIMES) + figures.length + TIMES);
         if (!isWhole) {
             news.put(CHANGES).put(earlierS);

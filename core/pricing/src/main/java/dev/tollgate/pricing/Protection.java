@@ -3,187 +3,133 @@ package dev.tollgate.pricing;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
-import java.util.Arrays;
-import java.util.Collection;
+import dev.tollgate.placement.AvailableCapacity;
+import dev.tollgate.placement.Costs;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.DoubleStream;
+import java.util.function.IntToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The cores that a floor should leave free for the bursts of queries that are worth far more for each core-second.
+ * The room that a floor should leave free for the bursts of other queries.
  *
- * <p>A floor is never taken back. So cheap batch that fills a site with floors shuts out the dashboards that come a second
- * later, though it could as well have run on spare. As an airline protects seats for higher fares, each class of queries
- * is priced as if the denser classes were at their peak. See journal/protection.md.
+ * <p>A floor is never taken back. So batch that fills a site with floors shuts out the dashboards that come a second
+ * later, though it could as well have run on spare. As an airline protects seats for higher fares, room is protected for
+ * two kinds of query:
+ *
+ * <ul>
+ *   <li>By value, at sites: those that are worth far more for each core-second. See journal/protection.md.
+ *   <li>By deadline, at sites and on links: those that must be done long before the floor is given up. See
+ *       journal/protection-by-deadline.md.
+ * </ul>
  */
 final class Protection {
     /** Each has twice the core-seconds for a unit of value of the one before. */
-    static final int CLASSES = 40;
+    static final int DENSITY_CLASSES = 40;
 
-    private static final int LOWEST_EXPONENT = -9;
+    /** Each has twice the time of the one before. The first is under two seconds, and the last over nine hours. */
+    static final int TIME_CLASSES = 16;
+
+    private static final int LOWEST_DENSITY_EXPONENT = -9;
 
     /** A query on spare alone is taken to need the speed that ends this many times its plan in time. */
     private static final double USUAL_OVERRUN = 1.5;
 
-    /** Of a site's cores. Smaller steps between classes are not reported. */
-    private static final double LEAST_STEP = 0.01;
-
-    private static final int PER_STEP = 3;
-    private static final double[] NONE = {};
-
-    /** What one running query needs at a site in order to end in time, and what it has reserved. */
-    private record Use(Demand site, int densityClass, long needed, long reserved) {
-        void count(int sign) {
-            site.needed[densityClass] += sign * needed;
-            site.reserved[densityClass] += sign * reserved;
-        }
-    }
-
-    /** This cell's queries at one site. The means and variances are of a class together with all before it. */
-    private static final class Demand {
-        final long[] needed = new long[CLASSES];
-        final long[] reserved = new long[CLASSES];
-        final double[] mean = new double[CLASSES];
-        final double[] variance = new double[CLASSES];
-    }
-
     private final Tuning tuning;
-    private final Map<Integer, Demand> byResource = new TreeMap<>();
-    private final Map<String, Use[]> running = new HashMap<>();
-    /** The sums of all cells' squares, by resource and then by class. Links have none. */
-    private double[][] kept = {};
-
-    private double observedS;
+    private final Peaks byValue;
+    private final Peaks byDeadline;
+    private final Map<String, List<Peaks.Use>> running = new HashMap<>();
 
     Protection(Tuning tuning) {
         this.tuning = tuning;
+        byValue = new Peaks(tuning, DENSITY_CLASSES);
+        byDeadline = new Peaks(tuning, TIME_CLASSES);
     }
 
-    static int classOf(double coreSeconds, double value) {
-        int exponent = Math.getExponent(coreSeconds / Math.max(UsualValue.LEAST, value));
-        return Math.max(0, Math.min(CLASSES - 1, exponent - LOWEST_EXPONENT));
+    /** By site, the millicores that count as taken in the prices of that query's floor. */
+    IntToDoubleFunction keptFrom(Query query, double runsS, double value) {
+        int denser = densityClass(query, runsS, value) - tuning.protectionClasses();
+        return resource -> byValue.wanted(denser, resource);
     }
 
-    /** The millicores that count as taken for a query of that class. Changes nothing, so planners may call it side by side. */
-    double keptFrom(int densityClass, int resource) {
-        int denser = densityClass - tuning.protectionClasses();
-        return denser < 0 || resource >= kept.length || kept[resource].length == 0
-                ? 0
-                : Math.sqrt(kept[resource][denser]);
+    /**
+     * It goes by the time that the floor's query is expected to run, so its own deadline has no part in it. Null if no
+     * query can be that much more urgent.
+     *
+     * @param share of the prices, what the query pays
+     */
+    @Nullable
+    Costs tollFor(double runsS, double share, Levels levels, AvailableCapacity room) {
+        int moreUrgent = timeClass(runsS) - tuning.urgencyClasses();
+        return moreUrgent < 0 ? null : new Toll(byDeadline, moreUrgent, levels, room, tuning.tollMultiple() * share * runsS);
     }
 
-    void started(Query query, Placement placement, int densityClass, Estate estate) {
-        Placement.Deadline deadline = placement.deadline();
-        double speed = placement.floor() > 0 || deadline == null
-                ? placement.floor()
-                : Math.min(1, USUAL_OVERRUN * query.durationS() / deadline.finishWithinS());
-        Use[] uses = placement.needs(query).millicores().entrySet().stream()
-                .map(need -> new Use(
-                        demandAt(estate.resourceIndex(need.getKey())),
-                        densityClass,
-                        (long) (speed * need.getValue()),
-                        (long) (placement.floor() * need.getValue())))
-                .toArray(Use[]::new);
-        if (running.putIfAbsent(query.id(), uses) == null) {
-            count(uses, 1);
+    /** @param newValue what it adds to the value that has come lately: nothing, if an earlier leader admitted it */
+    void started(Query query, Placement placement, double runsS, double value, double newValue, Estate estate) {
+        if (running.containsKey(query.id())) {
+            return;
         }
+        Placement.Deadline deadline = placement.deadline();
+        double floor = placement.floor();
+        double speed = floor > 0 || deadline == null
+                ? floor
+                : Math.min(1, USUAL_OVERRUN * query.durationS() / deadline.finishWithinS());
+        int densityClass = densityClass(query, runsS, value);
+        // A query that really runs for longer than its deadline is not urgent, whatever it says.
+        int timeClass = timeClass(deadline == null ? runsS + query.maxWaitS() : Math.max(runsS, deadline.finishWithinS()));
+        Placement.Reserved needs = placement.needs(query);
+        List<Peaks.Use> uses = new ArrayList<>();
+        needs.millicores().forEach((site, need) -> {
+            int resource = estate.resourceIndex(site);
+            uses.add(byValue.use(resource, densityClass, (long) (speed * need), (long) (floor * need), 0));
+            uses.add(byDeadline.use(resource, timeClass, (long) (speed * need), (long) (floor * need), newValue));
+        });
+        if (!Boolean.getBoolean("noLinks"))
+        needs.kbps().forEach((link, need) -> uses.add(
+                byDeadline.use(estate.resourceIndex(link), timeClass, (long) (speed * need), (long) (floor * need), newValue)));
+        uses.forEach(use -> use.count(1));
+        running.put(query.id(), uses);
     }
 
     void ended(String id) {
-        Use[] uses = running.isEmpty() ? null : running.remove(id);
+        List<Peaks.Use> uses = running.isEmpty() ? null : running.remove(id);
         if (uses != null) {
-            count(uses, -1);
+            uses.forEach(use -> use.count(-1));
         }
     }
 
     /** Takes the present demand as that of the last {@code elapsedS}. */
     void observe(double elapsedS) {
-        observedS = observedS * StrictMath.exp(-elapsedS / tuning.protectionMemoryS()) + elapsedS;
-        double weight = elapsedS > 0 ? elapsedS / observedS : 0;
-        for (Demand site : byResource.values()) {
-            double sum = 0;
-            for (int at = 0; at < CLASSES; at++) {
-                sum += (double) site.needed[at];
-                double off = sum - site.mean[at];
-                site.mean[at] = Math.abs(off) < 1 ? sum : site.mean[at] + weight * off;
-                site.variance[at] = Math.floor((1 - weight) * (site.variance[at] + weight * off * off));
-            }
-        }
+        byValue.observe(elapsedS);
+        byDeadline.observe(elapsedS);
     }
 
-    /** What this cell wants kept: a resource, a class and the millicores from that class on, for each step. */
+    /** What this cell wants kept, as {@link Section}s. */
     double[] report(Estate estate) {
-        DoubleStream.Builder steps = DoubleStream.builder();
-        byResource.forEach((resource, site) -> {
-            double leastStep = 1 + LEAST_STEP * estate.resource(resource).capacity();
-            double reserved = 0;
-            double last = 0;
-            for (int at = 0; at < CLASSES; at++) {
-                reserved += (double) site.reserved[at];
-                double peak = site.mean[at] + tuning.protectionDeviations() * Math.sqrt(site.variance[at]);
-                double wanted = Math.rint(Math.max(0, peak - reserved));
-                if (Math.abs(wanted - last) >= leastStep) {
-                    steps.add(resource).add(at).add(wanted);
-                    last = wanted;
-                }
-            }
-        });
-        return steps.build().toArray();
+        double[] first = Section.PEAKS_BY_VALUE.appendTo(new double[0], byValue.report(estate));
+        return Section.PEAKS_BY_DEADLINE.appendTo(first, byDeadline.report(estate));
     }
 
-    /** Sets what is kept from every cell's report. Their bursts are taken to be independent, so the squares add up. */
-    void keep(Collection<double[]> reports, int resourceCount) {
-        double[][] squares = new double[resourceCount][];
-        Arrays.fill(squares, NONE);
-        for (double[] steps : reports) {
-            if (steps.length > 0 && isSound(steps, resourceCount)) {
-                for (int step = 0; step < steps.length; step += PER_STEP) {
-                    int site = (int) steps[step];
-                    squares[site] = squares[site].length == 0 ? new double[CLASSES] : squares[site];
-                    for (int at = (int) steps[step + 1]; at < endOf(steps, step); at++) {
-                        squares[site][at] += steps[step + 2] * steps[step + 2];
-                    }
-                }
-            }
-        }
-
-        kept = squares;
+    /** Sets what is kept from every cell's report. */
+    void keep(List<double[]> reports, int resourceCount) {
+        byValue.sum(reports.stream().map(Section.PEAKS_BY_VALUE::in).toList(), resourceCount);
+        byDeadline.sum(reports.stream().map(Section.PEAKS_BY_DEADLINE::in).toList(), resourceCount);
     }
 
-    /** Starts from an earlier leader's report, which fades as that leader's own memory would have. */
-    void recall(double[] steps, double ageS, int resourceCount) {
-        if (steps.length > 0 && isSound(steps, resourceCount)) {
-            observedS = tuning.protectionMemoryS() * StrictMath.exp(-ageS / tuning.protectionMemoryS());
-            for (int step = 0; step < steps.length; step += PER_STEP) {
-                double deviation = steps[step + 2] / tuning.protectionDeviations();
-                for (int at = (int) steps[step + 1]; at < endOf(steps, step); at++) {
-                    demandAt((int) steps[step]).variance[at] = deviation * deviation;
-                }
-            }
-        }
+    /** Starts from an earlier leader's report. */
+    void recall(double[] report, double ageS, int resourceCount) {
+        byValue.recall(Section.PEAKS_BY_VALUE.in(report), ageS, resourceCount);
+        byDeadline.recall(Section.PEAKS_BY_DEADLINE.in(report), ageS, resourceCount);
     }
 
-    private Demand demandAt(int resource) {
-        return byResource.computeIfAbsent(resource, unused -> new Demand());
+    private static int densityClass(Query query, double runsS, double value) {
+        int exponent = Math.getExponent(query.cores() * runsS / Math.max(UsualValue.LEAST, value));
+        return Math.max(0, Math.min(DENSITY_CLASSES - 1, exponent - LOWEST_DENSITY_EXPONENT));
     }
 
-    private static void count(Use[] uses, int sign) {
-        for (Use use : uses) {
-            use.count(sign);
-        }
-    }
-
-    private static int endOf(double[] steps, int step) {
-        int next = step + PER_STEP;
-        return next < steps.length && steps[next] == steps[step] ? (int) steps[next + 1] : CLASSES;
-    }
-
-    private static boolean isSound(double[] steps, int resourceCount) {
-        boolean sound = steps.length % PER_STEP == 0;
-        for (int step = 0; sound && step < steps.length; step += PER_STEP) {
-            sound = steps[step] < resourceCount && steps[step + 1] < CLASSES;
-        }
-        return sound;
+    private static int timeClass(double seconds) {
+        return Math.max(0, Math.min(TIME_CLASSES - 1, Math.getExponent(seconds)));
     }
 }

@@ -8,8 +8,9 @@ import java.util.Arrays;
  * no deadlines says only what release 0.3.0 can read.
  */
 enum Section {
-    PROTECTION(-2),
-    OVERRUNS(-3);
+    PEAKS_BY_VALUE(-2),
+    OVERRUNS(-3),
+    PEAKS_BY_DEADLINE(-5);
 
     /** Above any real figure, and far below where a sum or product could overflow. */
     private static final double LARGEST = 1e16;
@@ -25,10 +26,25 @@ enum Section {
     /** What comes before the first section. */
     static double[] head(double[] figures) {
         int end = 0;
-        while (end < figures.length && figures[end] != PROTECTION.mark && figures[end] != OVERRUNS.mark) {
+        while (end < figures.length && !isMark(figures[end])) {
             end++;
         }
         return Arrays.copyOf(figures, end);
+    }
+
+    /** All the sections, with their marks. */
+    static double[] tail(double[] figures) {
+        return Arrays.copyOfRange(figures, head(figures).length, figures.length);
+    }
+
+    static double[] join(double[] head, double[] sections) {
+        double[] all = Arrays.copyOf(head, head.length + sections.length);
+        System.arraycopy(sections, 0, all, head.length, sections.length);
+        return all;
+    }
+
+    private static boolean isMark(double figure) {
+        return figure == PEAKS_BY_VALUE.mark || figure == OVERRUNS.mark || figure == PEAKS_BY_DEADLINE.mark;
     }
 
     double[] appendTo(double[] figures, double[] own) {
