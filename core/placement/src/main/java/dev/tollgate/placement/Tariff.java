@@ -15,10 +15,10 @@ public interface Tariff {
     Costs idle(Query query, AvailableCapacity room);
 
     /**
-     * What it would pay on top of {@link #present}, or null for nothing. A toll can refuse a query, or move it to a place with
-     * no higher bill. No money is spent to avoid one.
+     * What it would pay on top of {@link #present}, or null for nothing. A premium can refuse a query, or move it to a place
+     * with no higher bill. No money is spent to avoid one, so it puts no weight on dollars.
      */
-    default @Nullable Costs toll(Query query, AvailableCapacity room) {
+    default @Nullable Costs premium(Query query, AvailableCapacity room) {
         return null;
     }
 

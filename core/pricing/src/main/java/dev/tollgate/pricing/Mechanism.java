@@ -23,5 +23,5 @@ public enum Mechanism {
     /** Floors leave room for the bursts of queries that are worth far more for each core-second. */
     PROTECTION,
     /** Floors leave room for the bursts of queries that must be done far sooner. */
-    TOLL
+    PREMIUM
 }

@@ -15,6 +15,9 @@ final class Peaks {
     /** Of a resource's capacity. Smaller steps between classes are not reported. */
     private static final double LEAST_STEP = 0.01;
 
+    /** A report goes to every cell twice a second, so a longer one is made again with larger steps. */
+    static final int MOST_STEPS = 500;
+
     /** Less than this is dropped, which keeps the arithmetic clear of subnormal numbers. */
     private static final double NEGLIGIBLE_VALUE = 1e-30;
 
@@ -112,9 +115,17 @@ final class Peaks {
 
     /** This cell's part. A step holds from its class until the resource's next step. */
     double[] report(Estate estate) {
+        double[] steps = report(estate, LEAST_STEP);
+        for (double least = 2 * LEAST_STEP; steps.length > MOST_STEPS * PER_STEP; least *= 2) {
+            steps = report(estate, least);
+        }
+        return steps;
+    }
+
+    private double[] report(Estate estate, double leastShare) {
         DoubleStream.Builder steps = DoubleStream.builder();
         byResource.forEach((resource, demand) -> {
-            double leastStep = 1 + LEAST_STEP * estate.resource(resource).capacity();
+            double leastStep = 1 + leastShare * Math.max(1, estate.resource(resource).capacity());
             double reserved = 0;
             double last = 0;
             for (int at = 0; at < classes; at++) {

@@ -37,6 +37,9 @@ final class Protection {
     /** A query on spare alone is taken to need the speed that ends this many times its plan in time. */
     private static final double USUAL_OVERRUN = 1.5;
 
+    /** Operators are shown what is protected from a floor that runs for this long. */
+    private static final double SHOWN_RUN_S = 300;
+
     private final Tuning tuning;
     private final Peaks byValue;
     private final Peaks byDeadline;
@@ -61,9 +64,14 @@ final class Protection {
      * @param share of the prices, what the query pays
      */
     @Nullable
-    Costs tollFor(double runsS, double share, Levels levels, AvailableCapacity room) {
+    Costs premiumFor(double runsS, double share, Levels levels, AvailableCapacity room) {
         int moreUrgent = timeClass(runsS) - tuning.urgencyClasses();
-        return moreUrgent < 0 ? null : new Toll(byDeadline, moreUrgent, levels, room, tuning.tollMultiple() * share * runsS);
+        return moreUrgent < 0 ? null : new Premium(byDeadline, moreUrgent, levels, room, tuning.premiumMultiple() * share * runsS);
+    }
+
+    /** For operators, in millicores or kbit/s. */
+    double keptForUrgent(int resource) {
+        return byDeadline.wanted(timeClass(SHOWN_RUN_S) - tuning.urgencyClasses(), resource);
     }
 
     /** @param newValue what it adds to the value that has come lately: nothing, if an earlier leader admitted it */
@@ -86,7 +94,6 @@ final class Protection {
             uses.add(byValue.use(resource, densityClass, (long) (speed * need), (long) (floor * need), 0));
             uses.add(byDeadline.use(resource, timeClass, (long) (speed * need), (long) (floor * need), newValue));
         });
-        if (!Boolean.getBoolean("noLinks"))
         needs.kbps().forEach((link, need) -> uses.add(
                 byDeadline.use(estate.resourceIndex(link), timeClass, (long) (speed * need), (long) (floor * need), newValue)));
         uses.forEach(use -> use.count(1));

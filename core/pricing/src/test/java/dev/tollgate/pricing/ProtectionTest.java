@@ -19,12 +19,15 @@ class ProtectionTest {
     private static final Estate ESTATE = Estate.of(new Topology(
             List.of(new Site("a", "eu", 10, 100), new Site("b", "us", 10, 100)),
             List.of(new Link("a", "b", 100, 0.1, 10))));
+    /** The premium would refuse the same batch, and hide a fault here. */
+    private static final Policy BY_VALUE = LearnedPricing.without(Mechanism.PREMIUM);
+
     private static final Query BATCH = at("batch", 600, 1000).withFinishWithinS(5000.0);
 
     @Test
     void batchGetsNoFloorOnTheCoresThatDashboardsKeepNeeding() {
-        assertThat(withDashboards(LearnedPricing.policy()).quote(BATCH)).isInstanceOf(Verdict.Refuse.class);
-        assertThat(withDashboards(LearnedPricing.without(Mechanism.PROTECTION)).quote(BATCH))
+        assertThat(withDashboards(BY_VALUE).quote(BATCH)).isInstanceOf(Verdict.Refuse.class);
+        assertThat(withDashboards(LearnedPricing.without(Mechanism.PROTECTION, Mechanism.PREMIUM)).quote(BATCH))
                 .isInstanceOf(Verdict.Place.class);
     }
 
@@ -38,11 +41,11 @@ class ProtectionTest {
 
     @Test
     void anotherCellAndTheNextLeaderKeepThemFreeToo() {
-        TestCell first = withDashboards(LearnedPricing.policy());
-        TestCell other = busy(LearnedPricing.policy(), 1);
+        TestCell first = withDashboards(BY_VALUE);
+        TestCell other = busy(BY_VALUE, 1);
         other.pricing.hear(0, first.pricing.newsFor(1), 0);
         other.pass(1);
-        TestCell next = busy(LearnedPricing.policy(), 0);
+        TestCell next = busy(BY_VALUE, 0);
         next.pricing.recall(first.pricing.notes(), 3);
         next.pass(1);
 

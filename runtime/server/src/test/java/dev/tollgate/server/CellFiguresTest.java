@@ -48,13 +48,14 @@ class CellFiguresTest {
                 0,
                 0,
                 List.of(),
-                null);
+                null,
+                none);
 
         List<MetricSnapshot> metrics = new CellFigures(estate, report).all();
 
         assertThat(metrics)
                 .filteredOn(metric -> metric.getMetadata().getName().matches("tollgate_resource_(?!lent).*"))
-                .hasSize(6)
+                .hasSize(7)
                 .allSatisfy(metric -> assertThat(metric.getDataPoints())
                         .extracting(point -> point.getLabels().get("resource"))
                         .hasSize(1001)

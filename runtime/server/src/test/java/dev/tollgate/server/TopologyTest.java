@@ -186,7 +186,8 @@ class TopologyTest {
                 0,
                 0,
                 List.of(),
-                null);
+                null,
+                none);
         ap.answers = request -> request instanceof Request.Report ? new Answer.Reported(hearsUs) : synced(FIRST);
         start(FIRST, eu, ap);
         await(() -> {

@@ -257,6 +257,7 @@ public final class AdminHandler {
         long[] held = new long[count];
         long[] usedByOthers = new long[count];
         long[] withheld = new long[count];
+        long[] protectedRoom = new long[count];
         for (int resource = 0; resource < count; resource++) {
             ResourceState state = states.get(resource);
             borrowed[resource] = view.loans().outstanding(resource, view.cell());
@@ -267,6 +268,7 @@ public final class AdminHandler {
             reachable[resource] =
                     (state.resource().kind() == Resource.Kind.NAMED ? states.siteOf(state) : state).reachable();
             held[resource] = state.held();
+            protectedRoom[resource] = Math.min(state.capacity(), (long) context.pricing().protectedRoom(resource));
             usedByOthers[resource] = state.usedByOthers();
             // What still runs under a former owner may be above a capacity that has been lowered since.
             long bound = view.custody().withheld(resource);
@@ -297,7 +299,8 @@ public final class AdminHandler {
                 states.spareDemand()
                         .report(peers.all().stream()
                                 .filter(peer -> !peers.isFenced(peer.cell))
-                                .toList()));
+                                .toList()),
+                protectedRoom);
     }
 
     private CellReport.Contact contact(Peer peer) {

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param inLine the part of {@code waiting} that is in the waiting room. A leader of an earlier release leaves it out.
  * @param dateErrorMs how far its leader's machine has the date ahead of the other nodes, or 0
  * @param dateDoubtMs how far apart the earliest and latest possible dates are, or {@link Long#MAX_VALUE} with no latest
+ * @param protectedRoom what long floors pay a premium for, since urgent queries need it
  */
 public record CellReport(
         int cell,
@@ -48,7 +49,8 @@ public record CellReport(
         long dateErrorMs,
         long dateDoubtMs,
         List<Problem> archiveProblems,
-        @Nullable OnSpare onSpare) {
+        @Nullable OnSpare onSpare,
+        long[] protectedRoom) {
 
     /**
      * By resource, what admitted queries would use above their floors.
@@ -69,6 +71,7 @@ public record CellReport(
         held = requireNonNullElse(held, new long[reserved.length]);
         usedByOthers = requireNonNullElse(usedByOthers, new long[reserved.length]);
         withheld = requireNonNullElse(withheld, new long[reserved.length]);
+        protectedRoom = requireNonNullElse(protectedRoom, new long[reserved.length]);
         peers = requireNonNullElse(peers, List.of());
         replicas = requireNonNullElse(replicas, List.of());
         archiveProblems = requireNonNullElse(archiveProblems, List.of());
@@ -123,6 +126,7 @@ public record CellReport(
                 dateErrorMs,
                 dateDoubtMs,
                 archiveProblems,
-                onSpare);
+                onSpare,
+                protectedRoom);
     }
 }

@@ -20,7 +20,11 @@ final class Offers {
      * @param ideal the flow for an idle estate, or the flow itself if that was not worth finding
      * @param excess 0 if there is no threshold, or if the flow is not within its tenant's limits
      */
-    record Offer(FlowDemand demand, Flow flow, Flow ideal, double excess, boolean withinLimits) {}
+    record Offer(FlowDemand demand, Flow flow, Flow ideal, double excess, boolean withinLimits) {
+        Offer withExcess(double other) {
+            return new Offer(demand, flow, ideal, other, withinLimits);
+        }
+    }
 
     /** @param offer null if nothing fits, and the outcome then says how near a miss it was */
     record Found(@Nullable Offer offer, SolverOutcome outcome) {}
@@ -64,6 +68,24 @@ final class Offers {
                         ? cheaperThan(offer, demand, nearby, near, whole)
                         : offer(demand, nearby, near, whole),
                 nearby);
+    }
+
+    /**
+     * Adds a premium to an offer that was found without it. If the query cannot pay that, it may go elsewhere in its subgraph,
+     * but for no higher bill.
+     *
+     * @param due the premium of the offer's flow. These present prices include it.
+     */
+    Offer afterPremium(Offer first, double due, Scope near) {
+        double cost = tally.of(first.flow.parts()).cost(present);
+        // An offer that was cheap enough was never compared with the flow for an idle estate.
+        double mostExcess = first.ideal.equals(first.flow) && cost - due <= value ? cost : first.excess + due;
+        if (mostExcess <= value || first.excess > value) {
+            return first.withExcess(first.excess + due);
+        }
+        FlowDemand capped = first.demand.cappedAt(tally.usd() * (1 + SAME_COST));
+        Offer other = offer(capped, solver.solveWithin(near, capped, room, present), near, near);
+        return other != null && other.withinLimits && other.excess < mostExcess ? other : first.withExcess(mostExcess);
     }
 
     /** Nothing fits in the subgraph. */

@@ -140,7 +140,8 @@ final class Desk implements AutoCloseable {
                 0,
                 0,
                 List.of(),
-                null);
+                null,
+                byResource(resource -> 0));
     }
 
     private long[] byResource(IntToLongFunction figure) {

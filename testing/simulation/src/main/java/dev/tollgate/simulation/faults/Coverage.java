@@ -47,6 +47,7 @@ final class Coverage {
             "shrink",
             "speed above the floor",
             "speed at the floor",
+            UrgentRoomIsKept.CHECKED,
             WaitersAreServed.SERVED);
 
     private final Map<String, Long> seedsThatMet = new TreeMap<>();

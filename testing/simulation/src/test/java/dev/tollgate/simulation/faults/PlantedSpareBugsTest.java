@@ -3,6 +3,7 @@ package dev.tollgate.simulation.faults;
 import static dev.tollgate.simulation.faults.PlantedBugs.inEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.admission.Message;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Placement;
@@ -12,7 +13,9 @@ import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.simulation.invariants.FloorsAreKept;
 import dev.tollgate.simulation.invariants.SpeedsFit;
 import dev.tollgate.spare.sites.CellReservations;
+import java.util.Arrays;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -74,6 +77,27 @@ class PlantedSpareBugsTest {
                 return new SpareNote(note.id(), note.tenant(), note.site(), times * note.millicoreS(), note.stop());
             }
         });
+    }
+
+    @Test
+    void aCellThatIsNotToldOfAnothersUrgentQueriesIsCaught() {
+        double markOfPeaksByDeadline = -5;
+        Tampering bug = new Tampering() {
+            @Override
+            public Message.Gossip said(Message.Gossip gossip) {
+                double[] news = gossip.prices();
+                // The last two figures are times.
+                IntStream.range(0, news.length - 2)
+                        .filter(at -> news[at] == markOfPeaksByDeadline)
+                        .findFirst()
+                        .ifPresent(mark -> Arrays.fill(news, mark + 1, news.length - 2, 0));
+                return gossip;
+            }
+        };
+        assertThat(LongStream.iterate(1, seed -> seed + 30)
+                        .limit(40)
+                        .anyMatch(seed -> PlantedBugsTest.catches(new Simulation(seed), UrgentRoomIsKept.class, bug)))
+                .isTrue();
     }
 
     private static Tampering inPlacements(UnaryOperator<Placement> bug) {
