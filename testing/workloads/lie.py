@@ -29,8 +29,10 @@ LIES: dict[str, Callable[[Json], Json]] = {
     "shortest": lambda query: query | {"finish_within_s": query["duration_s"]},
     "short": lambda query: query | {"finish_within_s": query["duration_s"] + slack_s(query) / 2},
     "long": lambda query: query | {"finish_within_s": query["duration_s"] + slack_s(query) * 2},
+    "rigid": lambda query: query | {"can_slow": False},
     "none": without_deadline,
     "waits": lambda query: without_deadline(query) | {"max_wait_s": min(LONGEST_WAIT_S, slack_s(query))},
+    "waits-briefly": lambda query: without_deadline(query) | {"max_wait_s": min(LONGEST_WAIT_S, query["duration_s"] / 3)},
 }
 
 

@@ -51,10 +51,10 @@ final class Protection {
         byDeadline = new Peaks(tuning, TIME_CLASSES);
     }
 
-    /** By site, the millicores that count as taken in the prices of that query's floor. */
-    IntToDoubleFunction keptFrom(Query query, double runsS, double value) {
+    /** By site, the millicores that count as taken in that query's prices: that share of what is protected by value. */
+    IntToDoubleFunction keptFrom(Query query, double runsS, double value, double share) {
         int denser = densityClass(query, runsS, value) - tuning.protectionClasses();
-        return resource -> byValue.wanted(denser, resource);
+        return resource -> share * byValue.wanted(denser, resource);
     }
 
     /**

@@ -53,12 +53,12 @@ class PremiumTest {
     }
 
     @Test
-    void theRestOfTheSiteIsOpenAndAllOfItToQueriesThatAreShortOrCannotUseSpare() {
+    void theRestOfTheSiteIsOpenAndAllOfItToQueriesThatAreShortOrCannotWait() {
         TestCell cell = after(DASHBOARD);
         assertThat(cell.quote(at("a", 400, 200).withFinishWithinS(2000.0))).isInstanceOf(Verdict.Place.class);
         assertThat(cell.quote(at("a", 900, 5).withFinishWithinS(50.0).withValue(3)))
                 .isInstanceOf(Verdict.Place.class);
-        assertThat(cell.quote(BATCH.withCanSlow(false))).isInstanceOf(Verdict.Place.class);
+        assertThat(cell.quote(BATCH.withFinishWithinS(null))).isInstanceOf(Verdict.Place.class);
     }
 
     @Test
@@ -96,6 +96,13 @@ class PremiumTest {
         assertThat(premium(cell, BATCH.withFinishWithinS(finishWithinS)))
                 .isPositive()
                 .isEqualTo(premium(cell, BATCH));
+    }
+
+    @Test
+    void hidingADeadlineOrRefusingToSlowDoesNotOpenTheRoom() {
+        TestCell cell = after(DASHBOARD);
+        assertThat(cell.quote(BATCH.withFinishWithinS(null).withMaxWaitS(1800))).isInstanceOf(Verdict.Refuse.class);
+        assertThat(cell.quote(BATCH.withCanSlow(false))).isInstanceOf(Verdict.Refuse.class);
     }
 
     @Test

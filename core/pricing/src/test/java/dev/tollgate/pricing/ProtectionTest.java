@@ -32,10 +32,10 @@ class ProtectionTest {
     }
 
     @Test
-    void thoseCoresAreOpenToAQueryThatIsAsDenseOrCannotUseSpare() {
+    void thoseCoresAreOpenToAQueryThatIsAsDenseOrCannotWait() {
         TestCell cell = withDashboards(LearnedPricing.policy());
         assertThat(cell.quote(BATCH.withValue(600))).isInstanceOf(Verdict.Place.class);
-        assertThat(cell.quote(BATCH.withCanSlow(false))).isInstanceOf(Verdict.Place.class);
+        assertThat(cell.quote(BATCH.withCanSlow(false).withFinishWithinS(BATCH.durationS()))).isInstanceOf(Verdict.Place.class);
         assertThat(cell.quote(BATCH.withFinishWithinS(null))).isInstanceOf(Verdict.Place.class);
     }
 
