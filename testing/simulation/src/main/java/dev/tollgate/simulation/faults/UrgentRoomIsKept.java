@@ -3,7 +3,9 @@ package dev.tollgate.simulation.faults;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Resource;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
@@ -31,10 +33,10 @@ final class UrgentRoomIsKept {
         trial = new RigidTrial(this, "urgent", world, dice, calls, sharing);
     }
 
-    /** The estate must be at rest, and have the default prices. False if it has no site to try. */
-    boolean check() {
+    /** The estate must be at rest, and have the default prices. False if it has no site or no tenants to try it with. */
+    boolean check(Estate estate) {
         Resource site = trial.pickSite();
-        if (site == null || trial.unguaranteed(site) < site.capacity()) {
+        if (site == null || trial.unguaranteed(site) < site.capacity() || limitsNewTenants(estate)) {
             return false;
         }
         Query batch = timed(trial.query(site, dice.scale(0.8, 0.95)), "batch", 100, dice.scale(100, 1000))
@@ -63,6 +65,10 @@ final class UrgentRoomIsKept {
         trial.cancelAll();
         trial.awaitAnswers();
         return true;
+    }
+
+    private static boolean limitsNewTenants(Estate estate) {
+        return estate.topology().tenants().stream().anyMatch(tenant -> tenant.name().equals(TenantLimit.OTHERS));
     }
 
     private void makeValuesOrdinary(Resource site, Query... homeLike) {
