@@ -14,6 +14,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [What preemptible batch gains and costs](preemptible-on-traces.md)
 - [Bringing deadlines on to the released code](deadlines-port.md)
 - [Room for dashboards among waves of batch](protection.md)
+- [Room for urgent queries, whatever batch is worth](protection-by-deadline.md)
 - [Fair spare, and what a new leader keeps](fair-spare.md)
 - [Preemption without revoking anything](preemption.md)
 - [Stopping rigid work only for what was reserved](rigid-stops.md)
