@@ -12,7 +12,7 @@ import dev.tollgate.replay.world.World;
 import dev.tollgate.simulation.invariants.Violation;
 
 /**
- * Dashboards keep needing half of a site. Then batch, which is worth about as much for each core-second, asks any cell
+ * Dashboards keep needing half of a site. Then batch, which is worth several of them, asks any cell
  * for a floor on most of that site. It must run on spare, and the next dashboard must still get its reservation.
  */
 final class UrgentRoomIsKept {
@@ -39,8 +39,8 @@ final class UrgentRoomIsKept {
         if (site == null || trial.unguaranteed(site) < site.capacity() || limitsNewTenants(estate)) {
             return false;
         }
-        Query batch = timed(trial.query(site, dice.scale(0.8, 0.95)), "batch", 100, dice.scale(100, 1000))
-                .withValue(8);
+        Query batch = timed(trial.query(site, dice.scale(0.85, 0.95)), "batch", 100, dice.scale(100, 1000))
+                .withValue(5);
         Query dashboard = timed(trial.query(site, 0.5), "dashboards", 1.5, 1.9);
         makeValuesOrdinary(site, batch, dashboard);
         // An idle estate has no prices.

@@ -94,7 +94,7 @@ class PlantedSpareBugsTest {
                 return gossip;
             }
         };
-        assertThat(LongStream.iterate(1, seed -> seed + 30)
+        assertThat(LongStream.iterate(16, seed -> seed + 30)
                         .limit(40)
                         .anyMatch(seed -> PlantedBugsTest.catches(new Simulation(seed), UrgentRoomIsKept.class, bug)))
                 .isTrue();

@@ -41,8 +41,20 @@ class PreemptionSimulationTest {
     @Test
     void aSiteThatCountsEachReservationTwiceIsCaught() {
         Tampering bug = new SpareTampering() {
+            /** With the bug from the start, {@link SpareIsHandedOut} ends nearly every seed before this check begins. */
+            private boolean checkHasBegun;
+
+            @Override
+            public Claims claimed(Claims all) {
+                checkHasBegun |= all.claims().stream().anyMatch(one -> one.id().startsWith("steady"));
+                return all;
+            }
+
             @Override
             public CellReservations reported(CellReservations report) {
+                if (!checkHasBegun) {
+                    return report;
+                }
                 Map<String, Long> reserved = new TreeMap<>();
                 report.reserved().forEach((name, amount) -> reserved.put(name, 2 * amount));
                 return new CellReservations(report.cell(), report.epoch(), report.stamp(), reserved, report.asOwner());
