@@ -32,7 +32,9 @@ LIES: dict[str, Callable[[Json], Json]] = {
     "rigid": lambda query: query | {"can_slow": False},
     "none": without_deadline,
     "waits": lambda query: without_deadline(query) | {"max_wait_s": min(LONGEST_WAIT_S, slack_s(query))},
-    "waits-briefly": lambda query: without_deadline(query) | {"max_wait_s": min(LONGEST_WAIT_S, query["duration_s"] / 3)},
+    "waits-briefly": lambda query: (
+        without_deadline(query) | {"max_wait_s": min(LONGEST_WAIT_S, query["duration_s"] / 3)}
+    ),
 }
 
 

@@ -38,7 +38,10 @@ SHAPES = {
     "swamped": (Kind("dashboard", 10, 200, 0.3, 6, (1, 5)), Kind("batch", 0.1, 300, 0.9, 90, (300, 900), 600)),
     "heavy": (Kind("dashboard", 100, 200, 0.5, 8, (2, 8)), ANALYSTS, Kind("batch", 1, 60, 0.5, 300, (300, 900), 900)),
     "precious": (Kind("dashboard", 0.3, 600, 0.2, 4, (1, 5)), Kind("batch", 30, 12, 0.85, 200, (300, 900), 900)),
-    "chatty": (Kind("dashboard", 1, 300, 0.15, 5, (1, 5), 0, 100), Kind("batch", 10, 30, 0.8, 150, (200, 600), 700, 100)),
+    "chatty": (
+        Kind("dashboard", 1, 300, 0.15, 5, (1, 5), 0, 100),
+        Kind("batch", 10, 30, 0.8, 150, (200, 600), 700, 100),
+    ),
     "tiers": (
         Kind("dashboard", 1, 300, 0.15, 3, (1, 3)),
         Kind("analyst", 4, 60, 0.3, 25, (5, 30), 240),

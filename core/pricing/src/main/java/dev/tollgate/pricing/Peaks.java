@@ -125,7 +125,8 @@ final class Peaks {
     private double[] report(Estate estate, double leastShare) {
         DoubleStream.Builder steps = DoubleStream.builder();
         byResource.forEach((resource, demand) -> {
-            double leastStep = 1 + leastShare * Math.max(1, estate.resource(resource).capacity());
+            double leastStep =
+                    1 + leastShare * Math.max(1, estate.resource(resource).capacity());
             double reserved = 0;
             double last = 0;
             for (int at = 0; at < classes; at++) {

@@ -66,7 +66,9 @@ final class Protection {
     @Nullable
     Costs premiumFor(double runsS, double share, Levels levels, AvailableCapacity room) {
         int moreUrgent = timeClass(runsS) - tuning.urgencyClasses();
-        return moreUrgent < 0 ? null : new Premium(byDeadline, moreUrgent, levels, room, tuning.premiumMultiple() * share * runsS);
+        return moreUrgent < 0
+                ? null
+                : new Premium(byDeadline, moreUrgent, levels, room, tuning.premiumMultiple() * share * runsS);
     }
 
     /** For operators, in millicores or kbit/s. */
@@ -86,7 +88,8 @@ final class Protection {
                 : Math.min(1, USUAL_OVERRUN * query.durationS() / deadline.finishWithinS());
         int densityClass = densityClass(query, runsS, value);
         // A query that really runs for longer than its deadline is not urgent, whatever it says.
-        int timeClass = timeClass(deadline == null ? runsS + query.maxWaitS() : Math.max(runsS, deadline.finishWithinS()));
+        int timeClass =
+                timeClass(deadline == null ? runsS + query.maxWaitS() : Math.max(runsS, deadline.finishWithinS()));
         Placement.Reserved needs = placement.needs(query);
         List<Peaks.Use> uses = new ArrayList<>();
         needs.millicores().forEach((site, need) -> {
@@ -94,8 +97,13 @@ final class Protection {
             uses.add(byValue.use(resource, densityClass, (long) (speed * need), (long) (floor * need), 0));
             uses.add(byDeadline.use(resource, timeClass, (long) (speed * need), (long) (floor * need), newValue));
         });
-        needs.kbps().forEach((link, need) -> uses.add(
-                byDeadline.use(estate.resourceIndex(link), timeClass, (long) (speed * need), (long) (floor * need), newValue)));
+        needs.kbps()
+                .forEach((link, need) -> uses.add(byDeadline.use(
+                        estate.resourceIndex(link),
+                        timeClass,
+                        (long) (speed * need),
+                        (long) (floor * need),
+                        newValue)));
         uses.forEach(use -> use.count(1));
         running.put(query.id(), uses);
     }

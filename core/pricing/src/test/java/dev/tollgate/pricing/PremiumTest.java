@@ -31,7 +31,8 @@ class PremiumTest {
             List.of(new TenantLimit("patient", null, null, null)
                     .toBuilder().defaultDeadline(10.0).build())));
     private static final Query DASHBOARD = at("a", 300, 2).withFinishWithinS(3.0);
-    private static final Query BATCH = at("a", 900, 200).withFinishWithinS(2000.0).withValue(100);
+    private static final Query BATCH =
+            at("a", 900, 200).withFinishWithinS(2000.0).withValue(100);
 
     @Test
     void batchGetsNoFloorOnTheCoresThatDashboardsNeedThoughItIsAboutAsDense() {
@@ -81,7 +82,8 @@ class PremiumTest {
                 .inputs(List.of(Input.of(List.of("a", "b"), 1, 1700)))
                 .value(400)
                 .build();
-        Query oneCopy = twoCopies.withInputs(List.of(Input.of(List.of("a"), 1, 900))).withValue(100);
+        Query oneCopy =
+                twoCopies.withInputs(List.of(Input.of(List.of("a"), 1, 900))).withValue(100);
 
         Placement moved = ((Verdict.Place) cell.quote(twoCopies)).admission().placement();
         assertThat(moved.usd()).isZero();
@@ -125,7 +127,9 @@ class PremiumTest {
         Query liar = at("a", 10, 2).withTenant("liar").withFinishWithinS(3.0);
         TestCell cell = after(LearnedPricing.policy(), liar, 100);
         for (int second = 0; second < 3000; second++) {
-            cell.submit((second % 4 == 0 ? liar : DASHBOARD.withInputs(liar.inputs())).withId("q" + second), second % 4 == 0 ? 100 : 2);
+            cell.submit(
+                    (second % 4 == 0 ? liar : DASHBOARD.withInputs(liar.inputs())).withId("q" + second),
+                    second % 4 == 0 ? 100 : 2);
             cell.pass(1);
         }
 

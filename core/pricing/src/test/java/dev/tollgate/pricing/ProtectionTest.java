@@ -27,7 +27,8 @@ class ProtectionTest {
     @Test
     void batchGetsNoFloorOnTheCoresThatDashboardsKeepNeeding() {
         assertThat(withDashboards(BY_VALUE).quote(BATCH)).isInstanceOf(Verdict.Refuse.class);
-        assertThat(withDashboards(LearnedPricing.without(Mechanism.PROTECTION, Mechanism.PREMIUM)).quote(BATCH))
+        assertThat(withDashboards(LearnedPricing.without(Mechanism.PROTECTION, Mechanism.PREMIUM))
+                        .quote(BATCH))
                 .isInstanceOf(Verdict.Place.class);
     }
 
@@ -35,7 +36,8 @@ class ProtectionTest {
     void thoseCoresAreOpenToAQueryThatIsAsDenseOrCannotWait() {
         TestCell cell = withDashboards(LearnedPricing.policy());
         assertThat(cell.quote(BATCH.withValue(600))).isInstanceOf(Verdict.Place.class);
-        assertThat(cell.quote(BATCH.withCanSlow(false).withFinishWithinS(BATCH.durationS()))).isInstanceOf(Verdict.Place.class);
+        assertThat(cell.quote(BATCH.withCanSlow(false).withFinishWithinS(BATCH.durationS())))
+                .isInstanceOf(Verdict.Place.class);
         assertThat(cell.quote(BATCH.withFinishWithinS(null))).isInstanceOf(Verdict.Place.class);
     }
 

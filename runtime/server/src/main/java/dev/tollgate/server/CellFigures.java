@@ -88,7 +88,8 @@ final class CellFigures {
                         index -> report.capacity()[index]),
                 ofResources("configured", "The same, healthy or not", owned, this::configured),
                 ofResources("held", "What is kept free for a waiting query", owned, index -> report.held()[index]),
-                ofResources("protected", "What long floors leave to urgent queries", owned, i -> report.protectedRoom()[i]),
+                ofResources(
+                        "protected", "What long floors leave to urgent queries", owned, i -> report.protectedRoom()[i]),
                 ofResources("price", "The owner's present price", owned, index -> report.price()[index]),
                 ofResources("reachable", "0 if its probes go unanswered", owned, i -> report.reachable()[i] ? 1 : 0),
                 gauge(

@@ -268,7 +268,8 @@ public final class AdminHandler {
             reachable[resource] =
                     (state.resource().kind() == Resource.Kind.NAMED ? states.siteOf(state) : state).reachable();
             held[resource] = state.held();
-            protectedRoom[resource] = Math.min(state.capacity(), (long) context.pricing().protectedRoom(resource));
+            protectedRoom[resource] =
+                    Math.min(state.capacity(), (long) context.pricing().protectedRoom(resource));
             usedByOthers[resource] = state.usedByOthers();
             // What still runs under a former owner may be above a capacity that has been lowered since.
             long bound = view.custody().withheld(resource);

@@ -5,8 +5,8 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;
-import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Resource;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.World;
 import dev.tollgate.simulation.invariants.Violation;
@@ -55,7 +55,8 @@ final class UrgentRoomIsKept {
             if (answer instanceof Answer.Recorded recorded
                     && !(recorded.record().decision() instanceof Decision.Admission admission
                             && admission.placement().floor() == 0)) {
-                throw new Violation(this, "batch should run on spare: " + recorded.record().decision());
+                throw new Violation(
+                        this, "batch should run on spare: " + recorded.record().decision());
             }
             return answer instanceof Answer.Recorded;
         });
@@ -68,13 +69,17 @@ final class UrgentRoomIsKept {
     }
 
     private static boolean limitsNewTenants(Estate estate) {
-        return estate.topology().tenants().stream().anyMatch(tenant -> tenant.name().equals(TenantLimit.OTHERS));
+        return estate.topology().tenants().stream()
+                .anyMatch(tenant -> tenant.name().equals(TenantLimit.OTHERS));
     }
 
     private void makeValuesOrdinary(Resource site, Query... homeLike) {
         for (int number = 0; number < ORDINARY_QUERIES; number++) {
             for (Query like : homeLike) {
-                submit(RandomQueries.pinned(number + "tiny" + like.id(), site.name(), 0.001).withTenant("ordinary"), false);
+                submit(
+                        RandomQueries.pinned(number + "tiny" + like.id(), site.name(), 0.001)
+                                .withTenant("ordinary"),
+                        false);
             }
             scheduler.runUntil(scheduler.now() + Scheduler.MILLISECOND);
         }
