@@ -2,6 +2,7 @@ package dev.tollgate.kubernetes;
 
 import dev.tollgate.model.InvalidInputException;
 import io.fabric8.kubernetes.api.model.NamedAuthInfo;
+import io.fabric8.kubernetes.api.model.NamedContext;
 import io.fabric8.kubernetes.client.Config;
 import io.fabric8.kubernetes.client.KubernetesClient;
 import io.fabric8.kubernetes.client.KubernetesClientBuilder;
@@ -47,16 +48,19 @@ final class Kubeconfig {
 
     private static Config read(Path file) {
         Config config;
+        boolean namesServer;
         try {
             config = Config.fromKubeconfig(file.toFile());
+            NamedContext context = config.getCurrentContext();
+            namesServer = context != null
+                    && KubeConfigUtils.parseConfig(file.toFile()).getClusters().stream()
+                            .anyMatch(one -> one.getName().equals(context.getContext().getCluster())
+                                    && one.getCluster().getServer() != null);
         } catch (RuntimeException malformed) {
             throw new InvalidInputException("--kubeconfig", file + " is not a kubeconfig. " + malformed.getMessage());
         }
-        if (config.getCurrentContext() == null
-                || KubeConfigUtils.parseConfig(file.toFile()).getClusters().stream()
-                        .noneMatch(cluster -> cluster.getName()
-                                .equals(config.getCurrentContext().getContext().getCluster()))) {
-            throw new InvalidInputException("--kubeconfig", file + " has no current-context that names a cluster.");
+        if (!namesServer) {
+            throw new InvalidInputException("--kubeconfig", file + " has no current-context that leads to a server.");
         }
         return config;
     }
