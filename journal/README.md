@@ -118,7 +118,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Figures that show their doubt](figures.md)
 - [Figures that a trace can bear](true-figures.md)
 - [A manual for strangers, and what it leaves out](manual-concepts.md)
-- [Kubernetes](kubernetes.md)
+- [Kubernetes](kubernetes.md), and [admitting its Jobs](kubernetes-jobs.md)
 - [Operations: what the trials found](operations.md)
 
 ## Testing

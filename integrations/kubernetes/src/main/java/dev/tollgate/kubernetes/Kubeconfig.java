@@ -54,8 +54,9 @@ final class Kubeconfig {
             NamedContext context = config.getCurrentContext();
             namesServer = context != null
                     && KubeConfigUtils.parseConfig(file.toFile()).getClusters().stream()
-                            .anyMatch(one -> one.getName().equals(context.getContext().getCluster())
-                                    && one.getCluster().getServer() != null);
+                            .anyMatch(one ->
+                                    one.getName().equals(context.getContext().getCluster())
+                                            && one.getCluster().getServer() != null);
         } catch (RuntimeException malformed) {
             throw new InvalidInputException("--kubeconfig", file + " is not a kubeconfig. " + malformed.getMessage());
         }

@@ -1,0 +1,54 @@
+# Admitting Kubernetes Jobs
+
+## The problem
+
+A job died with the process that submitted it, and a waiting query was dropped once its client stopped asking. Nothing held pods to a decision: under a real scheduler, a pod of 32 cores was bound while its site was full.
+Kubernetes already stores Jobs durably, so one controller can be their holder. The hard part is that it shares no transaction with Tollgate, and that it can be killed, frozen or doubled at any step.
+
+## Choices
+
+These were argued, and the rules were then checked with Spin and on a real control plane. No loser was built.
+
+| question | chosen | and not |
+| --- | --- | --- |
+| How is a Job pinned? | Its template gets one scheduling gate, once. The controller pins each pod as it takes the gate off. It costs a write for each pod. | A `nodeSelector` in the template, as Kueue does. A started Job's template is immutable, so a move would need the right to rewrite its status. And Kubernetes's controller can create a pod from an old cache just after a suspension or deletion, which would then run after the release. |
+| What bounds a pod with every copy down? | The Job's `activeDeadlineSeconds`, moved forward at each renewal. The Job then fails, which is visible. | Nothing, which overbooks once the lease ends. A pod's own deadline, which can only be lowered. A sidecar, which needs a container in every template. One lease for the whole run, which strands room for as long. |
+| When is that deadline written? | After Kubernetes has noted the resume, and before any gate comes off. | With the resume. It would count from the last run's start time until Kubernetes had seen the resume, or from a start that a slow controller manager had yet to note. |
+| How long is a lease? | Long enough for an outage of 10 minutes and the pods' grace: 1,043 s. Each running Job costs one renewal and one write in six minutes. | 60 s, the longest that groups renew. It has 40 s left when a renewal is due, of which the default grace takes 30, so a change of leader would fail Jobs. Groups are used if `--outage` and the grace are short, as in the trial. |
+| How does a leader take a lease over? | It shares it, under one holder's name. | `resume`, which waits out the last holder's promise, and by which two leaders would take leases from each other. |
+| What if a Job is edited while it waits? | Its ID ends in a digest of its query, so an old query never conflicts with a new one. | Writing the query to the Job before each submit, which is 10,000 writes for 10,000 Jobs. |
+| What does a leader do that cannot renew its election? | It goes on until it sees another. No rule rests on the election. | Exiting, as most controllers do. While the API server is away nothing can stop a pod, so that is when its lease must be kept. |
+| When does a Job have the finalizer? | From its admission to its release. | While it waits too. Deleting a backlog would take a write for each Job, and hang with the controller. |
+| Which client? | fabric8 7.9.0 on the JDK's HTTP client. It adds 27 jars and 16 MB, and no class that another jar has. | Its default, which needs Vert.x 4 beside the nodes' 5. Its 8.0.0, which brings Jackson 3. |
+
+## The model
+
+`testing/spin/jobs` has two leaders with caches of any age, kills, and Kubernetes's own controller with an old cache. It holds over 1.7 million states. Six variants each drop one rule, and each breaks.
+The least obvious is that a waiting query may be cancelled only after the Job has moved to its next attempt: otherwise the other leader may just have resumed the Job under it.
+
+## Figures
+
+`testing/kubernetes/trial backlog`, one run. All processes shared three cores of a machine that others kept busy, so these are upper bounds. 10,000 Jobs waited for one site, and each row is 30 turns.
+
+| leader | a pod's end to its release | the release to the next pod's start | in all |
+| --- | --- | --- | --- |
+| the first | median 1.05 s, longest 1.43 | 0.16, 0.41 | 1.23, 1.79 |
+| the next, after a kill | 1.06, 1.27 | 0.19, 0.41 | 1.26, 1.66 |
+
+The first column is nearly all Kubernetes's: its Job controller gathers pods' changes for one second before it marks a Job complete. Only the controller's own count of successes could be sooner, and that would repeat Kubernetes's rules for them.
+The second is six writes in a row to etcd, after the admission. A new leader had a reason on all 10,000 Jobs 14 s after the kill, and held 540 MB.
+
+The trial raises the controller manager's rate to 500 calls a second. At its default of 20, it alone would need over eight minutes to note that 10,000 Jobs are suspended.
+
+## Wrong guesses
+
+- The Java client cancelled a preempted query by itself, which would have freed its memory and GPUs while its pods still ran. `withCancelStopped(false)` leaves that to the caller.
+- With the API server killed, an idle controller's metrics showed nothing, since only the election made calls. Those now count as failures.
+- After a long loss of the API server, the other copy won the election, saw a deadline in the past, and suspended a Job whose lease the old leader had kept. A new leader now gives its first renewal a second.
+
+## What stands in the way
+
+- With every copy down for longer than `--outage`, a running Job fails instead of being queued again. Kubernetes has no timer that suspends a Job.
+- That bound compares the controller's date with the control plane's, since a deadline counts from a date that Kubernetes wrote.
+- An admission that a killed leader never heard of is found again under the same ID. If the Job is deleted or edited first, or its cell is silent just then, that room is stranded for one lease.
+- No kubelet, container runtime or real Deployment has been tried, nor the controller against a Tollgate that asks for tokens.
