@@ -18,6 +18,7 @@ import org.apache.spark.scheduler.TaskSchedulerImpl;
 import org.apache.spark.scheduler.TaskSet;
 import org.apache.spark.scheduler.TaskSetManager;
 import org.apache.spark.util.SystemClock;
+import org.jspecify.annotations.Nullable;
 import scala.Enumeration;
 import scala.Option;
 import scala.Tuple3;
@@ -26,7 +27,7 @@ import scala.collection.mutable.HashMap;
 
 /**
  * The tasks of one Spark stage, which start only in their job's {@link Slots}. Spark itself takes a task's hosts as a
- * wish, and cannot limit how many of a job's tasks run at once.
+ * wish, and cannot limit how many of a job's tasks run at once. They are offered slots by their {@link Urgency}.
  */
 public final class HeldTaskSet extends TaskSetManager {
     private static final String BUILDER = "schedulableBuilder";
@@ -56,17 +57,20 @@ public final class HeldTaskSet extends TaskSetManager {
                 return;
             }
             TaskSet tasks = ((TaskSetManager) plain).taskSet();
-            HeldTaskSet held = new HeldTaskSet(scheduler, tasks);
+            Urgency urgency = Slots.usableBy(job).map(slots -> slots.urgency).orElse(null);
+            HeldTaskSet held = new HeldTaskSet(scheduler, tasks, urgency);
             byStageAndAttempt.apply(tasks.stageId()).update(tasks.stageAttemptId(), held);
-            pools.addTaskSetManager(held, job);
+            // Deadlines are ordered only within one pool of the fair scheduler, so all go to the default one.
+            pools.addTaskSetManager(held, urgency == null ? job : new Properties());
         }
     }
 
     private final TaskSchedulerImpl scheduler;
     private final ConcurrentMap<Long, Slots> slotsByTask = new ConcurrentHashMap<>();
 
-    private HeldTaskSet(TaskSchedulerImpl scheduler, TaskSet tasks) {
+    private HeldTaskSet(TaskSchedulerImpl scheduler, TaskSet tasks, @Nullable Urgency urgency) {
         super(scheduler, tasks, scheduler.maxTaskFailures(), scheduler.healthTrackerOpt(), new SystemClock());
+        priority_$eq(Urgency.priority(urgency, tasks.priority()));
         this.scheduler = scheduler;
     }
 

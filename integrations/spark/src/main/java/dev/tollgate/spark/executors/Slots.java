@@ -16,12 +16,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
 import org.apache.spark.scheduler.TaskInfo;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The right to run some tasks at once, at one site. Every job names its slots in its properties, and {@link HeldTaskSet}
- * starts a task only in a free one.
+ * starts a task only in a free one. A tenant's statements with deadlines pool theirs: one may use those of any that is due later.
  */
 public final class Slots implements AutoCloseable {
     /** Session settings become a job's properties if they begin with "spark", so this does not. */
@@ -48,18 +50,22 @@ public final class Slots implements AutoCloseable {
     final Settings.Site site;
 
     final String id;
+    final @Nullable Urgency urgency;
     private final IntSupplier count;
     private final Supplier<Duration> timeLeft;
     private final List<Started> running = new ArrayList<>();
     private final Set<Long> killed = new HashSet<>();
-    private boolean full;
+    private long usedMs;
+    private volatile boolean full;
+    private volatile boolean chore;
     private volatile boolean lapsed;
     private volatile boolean repeatable;
     private long fittedNanos = System.nanoTime();
 
     /** Tasks run only while {@code timeLeft} is positive. If {@code count} can change, {@link #follow} it. End with {@link #awaitLastTask}. */
-    public Slots(Settings.Site site, IntSupplier count, Supplier<Duration> timeLeft) {
+    public Slots(Settings.Site site, @Nullable Urgency urgency, IntSupplier count, Supplier<Duration> timeLeft) {
         this.site = site;
+        this.urgency = urgency;
         this.count = count;
         this.timeLeft = timeLeft;
         id = site.name() + " " + UUID.randomUUID();
@@ -68,15 +74,25 @@ public final class Slots implements AutoCloseable {
     }
 
     /** For tasks that write only scratch files. One that its executor has stopped may run again while the lease is held. */
-    public static Slots repeatable(Settings.Site site, IntSupplier count, Supplier<Duration> timeLeft) {
-        Slots slots = new Slots(site, count, timeLeft);
+    public static Slots repeatable(
+            Settings.Site site, @Nullable Urgency urgency, IntSupplier count, Supplier<Duration> timeLeft) {
+        Slots slots = new Slots(site, urgency, count, timeLeft);
         slots.repeatable = true;
         return slots;
     }
 
+    /** The tasks at that site whose cores are reserved in full. */
+    public static int inFullUseAt(String site) {
+        return OPEN.values().stream()
+                .filter(slots -> slots.urgency == null && !slots.chore && slots.site.name().equals(site))
+                .mapToInt(Slots::inUse)
+                .sum();
+    }
+
     /** For the short jobs that no query covers, which read footers and delete scratch files. */
     public static <T> T forChore(SparkContext context, Pin pin, Supplier<T> job) {
-        Slots slots = repeatable(pin.site(), pin::cores, () -> CHORE_TIME);
+        Slots slots = repeatable(pin.site(), null, pin::cores, () -> CHORE_TIME);
+        slots.chore = true;
         try (slots) {
             return slots.during(context, job);
         } finally {
@@ -124,16 +140,21 @@ public final class Slots implements AutoCloseable {
 
     /** Starts tasks on cores that have come, and kills the newest repeatable tasks on those that have gone. Spark runs them again later. */
     public void follow(SparkContext context) {
-        if (wereFull() && hasFree()) {
+        if (full && hasFree()) {
             context.schedulerBackend().reviveOffers();
         }
         // Spark calls this class under its scheduler's lock, so it must not be called under this one's.
         toKill(System.nanoTime()).forEach(task -> context.killTaskAttempt(task, true, "Tollgate took its core back"));
     }
 
-    synchronized List<Long> toKill(long nowNanos) {
+    List<Long> toKill(long nowNanos) {
         int allowed = count.getAsInt();
-        if (inUse() <= allowed) {
+        // No other's lock may be taken under this one's.
+        return toKill(allowed, inUse() <= allowed || freeInPool() >= 0, nowNanos);
+    }
+
+    private synchronized List<Long> toKill(int allowed, boolean fits, long nowNanos) {
+        if (fits) {
             fittedNanos = nowNanos;
         }
         if (nowNanos - fittedNanos < GRACE.toNanos()) {
@@ -151,9 +172,47 @@ public final class Slots implements AutoCloseable {
                 .toList();
     }
 
-    synchronized boolean hasFree() {
-        full = inUse() >= count.getAsInt();
+    boolean hasFree() {
+        full = freeInPool() <= 0 || (inUse() >= count.getAsInt() && inUse() >= withLenders());
         return !full && !lapsed && isLeased();
+    }
+
+    /** These, and the others that they share with. Tasks that cannot be killed neither borrow nor lend. */
+    private Stream<Slots> pool() {
+        Urgency own = urgency;
+        return own == null || !repeatable
+                ? Stream.of(this)
+                : Stream.concat(
+                        Stream.of(this),
+                        OPEN.values().stream()
+                                .filter(other -> !other.id.equals(id)
+                                        && other.repeatable
+                                        && other.site.name().equals(site.name())
+                                        && own.sharesWith(other.urgency)));
+    }
+
+    private int freeInPool() {
+        return pool().mapToInt(slots -> slots.count.getAsInt() - slots.inUse()).sum();
+    }
+
+    /** It borrows only from those that should outlast it, since a task is killed if its lender leaves. */
+    private int withLenders() {
+        Urgency own = urgency;
+        long nowNanos = System.nanoTime();
+        return pool().filter(other -> other.id.equals(id) || (own != null && own.mayBorrowFrom(other.urgency, nowNanos)))
+                .mapToInt(slots -> slots.count.getAsInt())
+                .sum();
+    }
+
+    /** For how long its tasks have kept slots, all added up. */
+    public synchronized double usedS() {
+        inUse();
+        long nowMs = System.currentTimeMillis();
+        return (usedMs
+                        + running.stream()
+                                .mapToLong(started -> Math.max(0, nowMs - started.task.launchTime()))
+                                .sum())
+                / 1e3;
     }
 
     void lapse() {
@@ -165,9 +224,9 @@ public final class Slots implements AutoCloseable {
         return lapsed;
     }
 
-    /** At the last offer. */
-    synchronized boolean wereFull() {
-        return full;
+    /** Whether any in its pool were, at the last offer. */
+    boolean wereFull() {
+        return pool().anyMatch(slots -> slots.full);
     }
 
     synchronized void take(TaskInfo task, BooleanSupplier scheduled) {
@@ -208,7 +267,11 @@ public final class Slots implements AutoCloseable {
     }
 
     private synchronized int inUse() {
-        running.removeIf(started -> started.task.finished());
+        running.removeIf(started -> {
+            boolean finished = started.task.finished();
+            usedMs += finished ? Math.max(0, started.task.finishTime() - started.task.launchTime()) : 0;
+            return finished;
+        });
         return running.size();
     }
 }

@@ -10,14 +10,17 @@ import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.executors.Urgency;
 import dev.tollgate.spark.settings.Caller;
 import dev.tollgate.spark.settings.Settings;
 import dev.tollgate.spark.settings.Terms;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -32,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Asks Tollgate for each of a statement's stages. The first may be refused, and the others wait their turn. */
+/** Makes a statement's calls to Tollgate. Its first stage may be refused. A later one that has lost its {@link Room} waits its turn. */
 final class Admission {
     /** With a name for its holder, a lease that another caller ends keeps its room until its tasks have stopped. */
     private static final String HOLDER = "spark";
@@ -52,7 +55,7 @@ final class Admission {
     private static final double LEAST_WAIT_S = 0.5;
 
     /** As long as plain Spark waits for a core beside a task's data. See journal/spark-speed.md. */
-    private static final double LOCAL_WAIT_S = 3;
+    static final Duration LOCAL_WAIT = Duration.ofSeconds(3);
 
     final @Nullable Deadline deadline;
     final boolean preemptible;
@@ -88,6 +91,19 @@ final class Admission {
 
     boolean hasBegun() {
         return begun;
+    }
+
+    double value() {
+        return caller.terms().value();
+    }
+
+    /** Null if its cores are reserved in full. */
+    @Nullable
+    Urgency urgency() {
+        if (preemptible) {
+            return Urgency.LAST;
+        }
+        return deadline == null ? null : new Urgency(caller.tenant(), deadline.dueNanos());
     }
 
     /** Makes calls to Tollgate, during which the statement can be cancelled. */
@@ -164,8 +180,7 @@ final class Admission {
     }
 
     Decision quote(Request request) {
-        return BlockingClient.await(
-                application.client.quote(query(request, request.durationS(), 0, spending.leftUsdAfter(0))));
+        return BlockingClient.await(quote(request, null));
     }
 
     /**
@@ -178,33 +193,76 @@ final class Admission {
             LockSupport.parkNanos(BETWEEN_ASKS.toNanos());
         }
         double waitS = waitS(rejections);
-        if (begun) {
-            return application.precedence.first(
-                    caller.tenant(),
-                    request.likelySites(),
-                    () -> rejections == 0 ? submitNearFirst(request, waitS) : submit(request, waitS));
+        Request near = request.atItsData();
+        Request anywhere = request.anywhere(application.settings.home());
+        if (rejections > 0 || near.equals(anywhere)) {
+            return submit(anywhere, waitS, null);
         }
-        double gaveS = application.precedence.giveWay(caller.tenant(), request.likelySites(), waitS / 2);
-        return submitNearFirst(request, waitS - gaveS);
+        Double withinS = request.finishWithinS();
+        return withinS == null ? nearFirst(near, anywhere, waitS) : nearWhileInTime(near, anywhere, waitS, withinS);
     }
 
     /**
      * Tollgate takes the best place that is free now. But stages are short, so a core beside the data is often free sooner than
      * the data could be moved, and a moved scan fills the links that other stages need.
      */
-    private Reservation submitNearFirst(Request request, double waitS) {
-        double localS = Math.min(LOCAL_WAIT_S, waitS / 2);
-        Request near = request.atItsData();
-        if (localS == 0 || request.finishWithinS() != null || near.equals(request)) {
-            return submit(request, waitS);
-        }
+    private Reservation nearFirst(Request near, Request anywhere, double waitS) {
+        double localS = Math.min(LOCAL_WAIT.toSeconds(), waitS / 2);
         long startNanos = System.nanoTime();
-        Reservation answer = submit(near, localS);
-        double waitedS = Math.min(localS, (System.nanoTime() - startNanos) / 1e9);
-        return answer.record().decision() instanceof Decision.Rejection no
-                        && !no.reason().equals(Reasons.CANCELLED)
-                ? submit(request, waitS - waitedS)
-                : answer;
+        Reservation answer = submit(near, localS, null);
+        if (!(answer.record().decision() instanceof Decision.Rejection no)
+                || no.reason().equals(Reasons.CANCELLED)) {
+            return answer;
+        }
+        double leftS = waitS - Math.min(localS, (System.nanoTime() - startNanos) / 1e9);
+        return submit(isBehindItsOwn(no) ? near : anywhere, leftS, null);
+    }
+
+    /** It waits beside its data for half of its slack. It then moves only if that gives it a floor, and staying does not. */
+    private Reservation nearWhileInTime(Request near, Request anywhere, double waitS, double withinS) {
+        double halfS = Math.max(LEAST_WAIT_S, (withinS - near.durationS()) / 2);
+        double localS = waitS == 0 ? halfS : Math.min(waitS, halfS);
+        long startNanos = System.nanoTime();
+        Reservation answer = submit(near, localS, null);
+        double waitedS = (System.nanoTime() - startNanos) / 1e9;
+        Request moved = anywhere.withDeadline(Math.max(anywhere.durationS(), withinS - waitedS));
+        if (answer.record().decision() instanceof Decision.Rejection no) {
+            return no.reason().equals(Reasons.CANCELLED) || isBehindItsOwn(no)
+                    ? answer
+                    : submit(moved, waitS == 0 ? 0 : Math.max(LEAST_WAIT_S, waitS - waitedS), null);
+        }
+        // Tollgate admits on spare before the wait is over only if there is enough of it.
+        Placement placement = answer.placement();
+        if (placement.floor() > 0
+                || waitedS < localS
+                || isBehindItsOwn(
+                        placement.parts().stream().map(Placement.Part::site).toList())) {
+            return answer;
+        }
+        Reservation better;
+        try {
+            better = replace(answer, moved);
+        } catch (RuntimeException fault) {
+            var unused = answer.cancel();
+            throw fault;
+        }
+        if (better == null) {
+            return answer;
+        }
+        var unused = answer.completeUntimed(null);
+        return better;
+    }
+
+    private boolean isBehindItsOwn(Decision.Rejection no) {
+        return (no.reason().equals(Reasons.NO_CAPACITY) || no.reason().equals(Reasons.CONGESTED))
+                && isBehindItsOwn(no.blockedBy().stream()
+                        .map(Decision.Blocker::resource)
+                        .filter(application.settings.sites()::containsKey)
+                        .toList());
+    }
+
+    private boolean isBehindItsOwn(Collection<String> sites) {
+        return application.runningQueries.get() > 1 && application.turnover.isAtAll(sites, System.nanoTime());
     }
 
     /**
@@ -212,22 +270,52 @@ final class Admission {
      * if only a site without the data had so many cores free. It asks for quotes first, which leave no rejection behind.
      */
     @Nullable
-    Reservation tryWide(Request wide, Request narrow) {
-        if (!begun && application.precedence.anyAhead(caller.tenant(), wide.likelySites())) {
-            return null;
+    Reservation tryWide(Request wide, Request narrow, @Nullable Reservation held) {
+        var wideQuote = quote(wide, held);
+        var narrowQuote = quote(narrow, held);
+        return BlockingClient.await(wideQuote) instanceof Decision.Admission more
+                        && (preemptible || more.placement().floor() > 0)
+                        && BlockingClient.await(narrowQuote) instanceof Decision.Admission fewer
+                        && more.placement().usd() <= fewer.placement().usd() * Spending.SAME_BILL
+                ? atOnce(wide, held)
+                : null;
+    }
+
+    /** Reserves it in place of that query, or returns null if it would have to wait, or to give up its floor. */
+    @Nullable
+    Reservation replace(@Nullable Reservation held, Request request) {
+        boolean safe = request.finishWithinS() == null
+                || (BlockingClient.await(quote(request, held)) instanceof Decision.Admission yes
+                        && yes.placement().floor() > 0);
+        return safe ? atOnce(request, held) : null;
+    }
+
+    /** For a stage that has its cores. The wait is short, since those are idle meanwhile. */
+    @Nullable
+    Reservation transfers(Request request) {
+        return admitted(submit(request, WAITS_S.get(0), null));
+    }
+
+    private @Nullable Reservation atOnce(Request request, @Nullable Reservation held) {
+        return admitted(submit(request, request.finishWithinS() == null ? 0 : LEAST_WAIT_S, held));
+    }
+
+    private @Nullable Reservation admitted(Reservation answer) {
+        if (!(answer.record().decision() instanceof Decision.Rejection no)) {
+            return answer;
         }
-        var wideQuote = application.client.quote(query(wide, wide.durationS(), 0, spending.leftUsdAfter(0)));
-        var narrowQuote = application.client.quote(query(narrow, narrow.durationS(), 0, spending.leftUsdAfter(0)));
-        if (BlockingClient.await(wideQuote) instanceof Decision.Admission more
-                && BlockingClient.await(narrowQuote) instanceof Decision.Admission fewer
-                && more.placement().usd() <= fewer.placement().usd() * Spending.SAME_BILL) {
-            Reservation answer = submit(wide, wide.finishWithinS() == null ? 0 : LEAST_WAIT_S);
-            return answer.record().decision() instanceof Decision.Admission ? answer : null;
+        if (no.reason().equals(Reasons.CANCELLED) || no.reason().equals(Reasons.NOT_HELD)) {
+            throw refusal(no);
         }
         return null;
     }
 
-    private Reservation submit(Request request, double waitS) {
+    private CompletableFuture<Decision> quote(Request request, @Nullable Reservation held) {
+        Query query = query(request, request.durationS(), 0, spending.leftUsdAfter(0));
+        return application.client.quote(held == null ? query : query.withReplaces(held.id()));
+    }
+
+    private Reservation submit(Request request, double waitS, @Nullable Reservation held) {
         Double maxUsd = spending.forStage(() -> quoteBill(request, 0) instanceof Decision.Admission yes
                 ? yes.placement().usd()
                 : Double.POSITIVE_INFINITY);
@@ -236,7 +324,7 @@ final class Admission {
         lastId = query.id();
         Reservation answer;
         try {
-            answer = BlockingClient.await(application.client.reserveShared(query));
+            answer = BlockingClient.await(held == null ? application.client.reserveShared(query) : held.replace(query));
         } catch (TollgateException fault) {
             if (fault.status() == 0) {
                 // It may have been admitted all the same. This name needs no wait for other submitters of the ID.
@@ -247,6 +335,7 @@ final class Admission {
         if (answer.record().decision() instanceof Decision.Admission yes) {
             begun = true;
             lastAdmitted = query;
+            application.turnover.admitted(yes.placement().reserved().millicores().keySet(), System.nanoTime());
             spending.admitted(yes.placement().usd());
             LOG.info(
                     "{} runs with {} for ${}",
@@ -296,7 +385,7 @@ final class Admission {
         return Query.builder(
                         caller.idPrefix() + "spark-" + statementId + "." + (asked + 1) + suffix,
                         durationS,
-                        request.inputs())
+                        request.inputsAndRoom())
                 .value(terms.value())
                 .tenant(caller.tenant())
                 .labels(labels)

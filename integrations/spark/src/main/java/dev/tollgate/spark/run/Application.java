@@ -58,9 +58,11 @@ public final class Application extends SparkListener {
     public final Executors executors;
     final ScratchOwner scratchOwner;
     final Sizes sizes;
+    final SiteSpeeds speeds;
     final ColumnShares columnShares;
     final AtomicInteger runningQueries = new AtomicInteger();
-    final Precedence precedence = new Precedence(Duration.ofMillis(500));
+    final Schedule schedule = new Schedule();
+    final Turnover turnover = new Turnover(Admission.LOCAL_WAIT);
 
     private final Map<Runnable, CompletableFuture<?>> releases = new ConcurrentHashMap<>();
     private final Map<String, Queue<String>> dueForDeletion = new ConcurrentHashMap<>();
@@ -90,6 +92,7 @@ public final class Application extends SparkListener {
         }
         columnShares = new ColumnShares(context.hadoopConfiguration());
         sizes = new Sizes(settings.shadow() ? null : scratch.resolve("learned-sizes"));
+        speeds = new SiteSpeeds(sizes);
         executors = new Executors(context, settings);
         scratchOwner = ScratchOwner.of(context.conf());
         scratchKeeper = scratchOwner.keepFresh(scratch.toString(), ScratchOwner.FRESH_EVERY);

@@ -5,6 +5,10 @@ import dev.tollgate.spark.settings.Settings;
 
 /** When a statement must be done. Times are those of {@link System#nanoTime}. */
 record Deadline(double seconds, long startNanos) {
+    long dueNanos() {
+        return startNanos + (long) (seconds * 1e9);
+    }
+
     double leftS(long nowNanos) {
         return seconds - (nowNanos - startNanos) / 1e9;
     }

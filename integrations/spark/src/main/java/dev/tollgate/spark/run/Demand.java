@@ -28,6 +28,9 @@ final class Demand {
     /** To start a far task and hear from it, for its relay to learn of the lease, and to fetch a file. */
     private static final int ROUND_TRIPS = 3;
 
+    /** Of a core, for the smallest work. */
+    private static final double LEAST_BUSY = 0.1;
+
     private static final double SHORT_TASK_S = 1;
 
     /** A new shape often takes five times its estimate. */
@@ -49,13 +52,13 @@ final class Demand {
 
     final List<Input> inputs = new ArrayList<>();
 
-    private final Estimates estimates;
+    final Estimates estimates;
     private final double margin;
     private final boolean quoted;
     private final String home;
     private final Map<Work, Inputs> byWork = new LinkedHashMap<>();
     private final Map<String, Double> crossingGb = new HashMap<>();
-    private final Set<String> likelySites = new HashSet<>();
+    private final Map<String, Double> coresBySite = new HashMap<>();
 
     /** The inputs that had better be read where they are, by their places in the query. */
     private final Set<Integer> local = new HashSet<>();
@@ -89,8 +92,46 @@ final class Demand {
     }
 
     Request request() {
-        double durationS = durationS(computeS, estimates.limits.secondsFor(busiestLinkGb()));
-        return new Request(inputs, local, estimates.limits.sites(), likelySites, durationS, expectedCoreS, null);
+        return new Request(inputs, local, estimates.limits.sites(), Map.of(), plannedS(), expectedCoreS, null);
+    }
+
+    double plannedS() {
+        return durationS(computeS, estimates.limits.secondsFor(busiestLinkGb()));
+    }
+
+    /** Those that it asks for, by the site at which they are expected. */
+    Map<String, Double> coresBySite() {
+        return coresBySite;
+    }
+
+    /** {@code slots} are all that each site has, and {@code gbps} the whole of a link. */
+    Forecast.Step step(Map<String, Integer> slots, double gbps) {
+        Map<String, Double> slotS = new HashMap<>();
+        Map<String, Double> tasks = new HashMap<>();
+        for (Work work : toRun()) {
+            Estimates.Run run = estimates.of(work);
+            slotS.merge(run.site(), estimates.slotS(work), Double::sum);
+            tasks.merge(run.site(), (double) Math.max(run.cores(), usefulTasks(work)), Double::sum);
+        }
+        Map<String, Double> cores = new HashMap<>(coresBySite);
+        cores.replaceAll((site, all) -> Math.min(all, estimates.limits.coresBySite().getOrDefault(site, 1)));
+        tasks.replaceAll((site, useful) -> Math.min(useful, slots.getOrDefault(site, 1)));
+        return new Forecast.Step(
+                slotS,
+                cores,
+                Math.max(plannedS(), estimates.timed ? longestS(slotS, cores) : 0),
+                durationS(longestS(slotS, tasks), busiestLinkGb() * 8 / gbps));
+    }
+
+    private static double longestS(Map<String, Double> slotS, Map<String, Double> cores) {
+        return slotS.entrySet().stream()
+                .mapToDouble(site -> site.getValue() / cores.getOrDefault(site.getKey(), 1.0))
+                .max()
+                .orElse(0);
+    }
+
+    List<Work> toRun() {
+        return works().stream().filter(work -> of(work).first() >= 0).toList();
     }
 
     /** How long it should take if it has links of that rate to itself. */
@@ -103,9 +144,8 @@ final class Demand {
      * and raise the floors of all its tenant's queries.
      */
     double fullSpeedS() {
-        double taskS = works().stream()
-                .filter(work -> of(work).first() >= 0)
-                .mapToDouble(work -> (work.coreS + estimates.of(work).waitS())
+        double taskS = toRun().stream()
+                .mapToDouble(work -> (estimates.timed ? work.slotS : work.coreS + estimates.of(work).waitS())
                         / estimates.of(work).cores())
                 .max()
                 .orElse(0);
@@ -124,8 +164,11 @@ final class Demand {
 
     /** A task does not compute while it waits for bytes, so the times add up. */
     private double durationS(double taskS, double transferS) {
-        return Math.max(
-                LEAST_DURATION_S, taskS + transferS + (crossesSites() ? ROUND_TRIPS * estimates.roundTripS : 0));
+        return durationS(taskS, transferS, crossesSites());
+    }
+
+    private double durationS(double taskS, double transferS, boolean far) {
+        return Math.max(LEAST_DURATION_S, taskS + transferS + (far ? ROUND_TRIPS * estimates.roundTripS : 0));
     }
 
     private double busiestLinkGb() {
@@ -142,7 +185,7 @@ final class Demand {
     }
 
     int cores() {
-        return (int) inputs.stream().mapToDouble(Input::cores).sum();
+        return toRun().stream().mapToInt(work -> estimates.of(work).cores()).sum();
     }
 
     private Demand with(List<Work> works) {
@@ -166,15 +209,20 @@ final class Demand {
     private Inputs addToRun(Work work) {
         Estimates.Run run = estimates.of(work);
         boolean withOutput = quoted || run.makesLittle();
-        computeS = Math.max(computeS, run.taskS());
-        likelySites.add(run.site());
+        double taskS = estimates.timed ? estimates.slotS(work) / run.cores() : run.taskS();
+        computeS = Math.max(computeS, taskS);
         expectedCoreS += run.coreS();
         run.readGb().forEach(this::cross);
         if (withOutput && !run.site().equals(home)) {
             cross(run.site(), run.outputGb());
         }
         int first = inputs.size();
-        int cores = quoted ? 0 : run.cores();
+        // A floor holds no core for the round trips in which no task runs. Rounded up, it still starts as many tasks.
+        double needed = estimates.timed
+                ? run.cores() - 1 + Math.max(LEAST_BUSY, taskS / durationS(taskS, 0, !run.site().equals(home) || crossesSites()))
+                : run.cores();
+        coresBySite.merge(run.site(), needed, Double::sum);
+        double cores = quoted ? 0 : needed;
         String tableSite = work.fragment.writesAt();
         if (work.shards().isEmpty() && tableSite == null) {
             add("final steps", List.of(home), 0, cores, null, List.of(home));
@@ -258,7 +306,7 @@ final class Demand {
             String name,
             List<String> sites,
             double gb,
-            int cores,
+            double cores,
             @Nullable String group,
             @Nullable List<String> allowed) {
         inputs.add(new Input(name + "#" + inputs.size(), sites, gb, cores, 0, false, group, allowed));

@@ -40,6 +40,9 @@ final class Estimates {
     /** Its requests, and the least that is read of its file and of that file's checksums. */
     private static final long EXTRA_BYTES_PER_VECTOR = REQUEST_BYTES_PER_FILE + (8 << 10);
 
+    /** To start the smallest task beside the driver, and hear of its end. */
+    private static final double LEAST_SLOT_S = 0.05;
+
     /** Adaptive execution would join smaller partitions too. */
     private static final double LEAST_TASK_GB = 1e-3;
 
@@ -76,6 +79,9 @@ final class Estimates {
     final String home;
     final double roundTripS;
 
+    /** Whether its planned times are to give floors, and so must be the sites' real ones. */
+    final boolean timed;
+
     private final Application application;
     private final Progress progress;
     private final Set<String> closedSites;
@@ -91,6 +97,7 @@ final class Estimates {
         home = application.settings.home();
         closedSites = application.closedSites();
         roundTripS = application.longestRoundTripS();
+        timed = statement.admission.deadline != null;
         this.limits = limits;
         this.lost = lost;
     }
@@ -120,6 +127,25 @@ final class Estimates {
                 .mapToDouble(this::readGb)
                 .sum();
         return localGb > total(run.readGb()) + (run.site().equals(home) ? 0 : run.outputGb());
+    }
+
+    /** For how long its tasks should keep slots at its likely site, all added up. */
+    double slotS(Work work) {
+        return application.speeds.slotS(jobAt(work, of(work).site()));
+    }
+
+    /** Its shape includes what it reads, since a file costs more at another site than at its own. */
+    SiteSpeeds.Job jobAt(Work work, String site) {
+        double gb = work.staysAtHome() ? work.bytes() / 1e9 + feedsGb(work) : work.inputGb();
+        return new SiteSpeeds.Job(
+                work.fragment.shape + readGb(work, site).keySet().stream().sorted().toList(),
+                site,
+                work.inputGb(),
+                LEAST_SLOT_S + gb * DEFAULT_CORE_S_PER_GB + of(work).waitS() + (site.equals(home) ? 0 : roundTripS));
+    }
+
+    private double feedsGb(Work work) {
+        return work.fragment.feeds().stream().mapToDouble(this::madeGb).sum();
     }
 
     /** Whether its shape has run before. */
@@ -198,12 +224,7 @@ final class Estimates {
                 .filter(shard -> !copies(shard.folder()).contains(site))
                 .mapToInt(Shard::fileCount)
                 .sum();
-        double gb = work.bytes() / 1e9
-                + (work.staysAtHome()
-                        ? work.fragment.feeds().stream()
-                                .mapToDouble(this::madeGb)
-                                .sum()
-                        : 0);
+        double gb = work.bytes() / 1e9 + (work.staysAtHome() ? feedsGb(work) : 0);
         int mostTasks = (int) Math.max(farFiles, gb / LEAST_TASK_GB);
         return new Run(
                 expected.coreS(),

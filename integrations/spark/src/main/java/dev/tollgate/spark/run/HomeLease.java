@@ -3,6 +3,7 @@ package dev.tollgate.spark.run;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.client.Reservation;
+import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;
 import dev.tollgate.spark.PlacementException;
@@ -10,6 +11,7 @@ import dev.tollgate.spark.executors.Executors;
 import dev.tollgate.spark.executors.Slots;
 import dev.tollgate.spark.executors.Threads;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
@@ -30,35 +32,64 @@ public final class HomeLease {
     /** As for a step of a plan. */
     private static final int PARTS_OF_A_SITE = 4;
 
+    /** To plan a write, start its tasks and commit. */
+    private static final double LEAST_WRITE_S = 1;
+
     public final int cores;
 
     private final Application application;
     private final Lease lease;
     private final Slots slots;
+    private final @Nullable Actual report;
     private final String jobTag = "tollgate-" + UUID.randomUUID();
     private final AtomicBoolean ended = new AtomicBoolean();
     private volatile @Nullable PlacementException stopped;
 
-    private HomeLease(Application application, Reservation reservation, int cores) {
+    private HomeLease(
+            Application application, Admission admission, Reservation reservation, int most, @Nullable Actual report) {
         this.application = application;
-        this.cores = cores;
+        this.report = report;
         lease = new Lease(reservation);
         String home = application.settings.home();
-        slots = new Slots(application.settings.site(home), () -> Math.min(cores, lease.coresAt(home)), lease::timeLeft);
+        cores = reservation.placement().paced() ? most : Math.min(most, lease.coresAt(home));
+        slots = new Slots(
+                application.settings.site(home),
+                admission.urgency(),
+                () -> Math.min(cores, lease.coresAt(home)),
+                lease::timeLeft);
         Threads.start(this::watch);
     }
 
     /** As a query of its own, for a job that could run that many tasks at once. */
     public static HomeLease reserve(SparkSession session, int tasks) {
         Application application = Application.of(session);
-        return reserve(application, new Admission(application, session), tasks);
+        Admission admission = new Admission(application, session);
+        return reserve(admission, () -> queue(application, admission, cores(application, tasks)), () -> {});
     }
 
-    static HomeLease reserve(Application application, Admission admission, int tasks) {
+    /** For a write of that much work. It takes over its statement's room, and runs on just that if no more is free at once. */
+    static HomeLease reserve(Application application, Admission admission, Room room, int tasks, double coreS) {
+        return reserve(
+                admission,
+                () -> {
+                    int cores = cores(application, tasks);
+                    double durationS = LEAST_WRITE_S + coreS / cores;
+                    Reservation answer = takeOver(application.settings.home(), admission, room, cores, durationS);
+                    if (answer != null) {
+                        return new HomeLease(application, admission, answer, cores, room.reportOfWrite(durationS));
+                    }
+                    room.release();
+                    return queue(application, admission, cores);
+                },
+                room::release);
+    }
+
+    private static HomeLease reserve(Admission admission, Supplier<HomeLease> ask, Runnable then) {
         AtomicReference<@Nullable HomeLease> admitted = new AtomicReference<>();
         try {
             admission.await(() -> {
-                admitted.set(ask(application, admission, tasks));
+                admitted.set(ask.get());
+                then.run();
                 return true;
             });
         } catch (Throwable fault) {
@@ -69,25 +100,34 @@ public final class HomeLease {
         return requireNonNull(admitted.get());
     }
 
-    private static HomeLease ask(Application application, Admission admission, int tasks) {
+    private static int cores(Application application, int tasks) {
+        int most = application.awaitCores().getOrDefault(application.settings.home(), 1) / PARTS_OF_A_SITE;
+        return Math.max(1, Math.min(tasks, most));
+    }
+
+    private static @Nullable Reservation takeOver(
+            String home, Admission admission, Room room, int cores, double durationS) {
+        room.endBeside();
+        Reservation held = room.reservation();
+        if (held == null) {
+            return null;
+        }
+        Double kept = room.shrunkTo(Set.of(home)).get(home);
+        boolean enough = kept != null && admission.deadline != null && cores <= Math.ceil(kept);
+        Reservation answer = enough ? null : admission.replace(held, request(home, cores, durationS));
+        return answer != null || kept == null
+                ? answer
+                : admission.replace(held, request(home, Math.min(cores, kept), durationS));
+    }
+
+    private static HomeLease queue(Application application, Admission admission, int most) {
         String home = application.settings.home();
-        int most = application.awaitCores().getOrDefault(home, 1) / PARTS_OF_A_SITE;
-        int cores = Math.max(1, Math.min(tasks, most));
+        int cores = most;
         int rejections = 0;
         while (true) {
-            Input input = new Input("own tasks#0", List.of(home), 0, cores, 0, false, null, List.of(home));
-            Reservation answer = admission.ask(
-                    new Request(
-                            List.of(input),
-                            Set.of(),
-                            Set.of(home),
-                            Set.of(home),
-                            application.settings.targetS(),
-                            0,
-                            null),
-                    rejections);
+            Reservation answer = admission.ask(request(home, cores, application.settings.targetS()), rejections);
             if (!(answer.record().decision() instanceof Decision.Rejection no)) {
-                return new HomeLease(application, answer, cores);
+                return new HomeLease(application, admission, answer, cores, null);
             }
             if (Admission.isTooLarge(no) && cores > 1) {
                 cores = (cores + 1) / 2;
@@ -95,6 +135,11 @@ public final class HomeLease {
                 throw admission.refusal(no);
             }
         }
+    }
+
+    private static Request request(String home, double cores, double durationS) {
+        Input input = new Input("own tasks#0", List.of(home), 0, cores, 0, false, null, List.of(home));
+        return new Request(List.of(input), Set.of(), Set.of(home), Map.of(), durationS, 0, null);
     }
 
     /** For one job, whose caller then ends the lease. */
@@ -143,7 +188,7 @@ public final class HomeLease {
             application.inBackground(() -> {
                 slots.awaitIdle();
                 slots.awaitLastTask();
-                lease.release(completed, () -> null);
+                lease.release(completed, () -> report);
             });
         }
     }

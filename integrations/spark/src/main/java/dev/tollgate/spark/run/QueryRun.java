@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs fragments in stages, each under a lease of its own. A stage runs those works whose feeds are done, as many as fit.
- * If none is ready, it fetches what has been made. Nothing is held between stages, so statements cannot deadlock.
+ * If none is ready, it fetches what has been made. The first is admitted with room for the others, which take that over.
  */
 final class QueryRun {
     private static final Logger LOG = LoggerFactory.getLogger(QueryRun.class);
@@ -32,6 +32,7 @@ final class QueryRun {
     private final List<Fragment> fragments;
     private final Executors.Pins pins;
     private final StageSizes sizes;
+    private final Room room;
 
     /** Sites and links that nothing can cross. A site that has only lost its executors can still be read. */
     private final Set<String> lost = new TreeSet<>();
@@ -39,10 +40,11 @@ final class QueryRun {
     /** Those that a lease has once listed as down. Half a second's silence does that, so it is no proof of a loss. */
     private final Set<String> doubted = new TreeSet<>();
 
-    private @Nullable Stage stage;
-
     /** A stage that ran out of its part of the time gets all that is left. */
     private boolean ranOutOfTime;
+
+    /** After a fault, it may be at a site that is lost, and tasks may still run in it. */
+    private boolean roomIsSound = true;
 
     /** Each fragment comes after its feeds. */
     QueryRun(Statement statement, List<Fragment> fragments) {
@@ -51,24 +53,27 @@ final class QueryRun {
         application = statement.application;
         progress = statement.progress;
         admission = statement.admission;
+        room = statement.room;
         settings = application.settings;
         pins = application.executors.pins();
         sizes = new StageSizes(statement, fragments, lost);
     }
 
-    /** However it ends, it releases its lease. With {@code moreFollows} it waits for that, as it does between stages. */
+    /** If it succeeds, the statement's room still holds its last stage. */
     void execute(boolean moreFollows) {
         boolean succeeded = false;
         application.runningQueries.incrementAndGet();
         try {
-            admission.await(this::checkBill);
+            admission.await(this::checkPlan);
             while (!isDone()) {
                 Stage next = admission.await(this::admitNext);
+                statement.booking.follow(() -> sizes.forecast(next.demand), next);
                 Throwable fault = next.run();
                 if (fault != null) {
                     recover(next, fault);
                 } else {
                     sizes.stageEnded();
+                    room.stageEnded(next);
                     ranOutOfTime = false;
                 }
                 if (admission.isCapped() && (moreFollows || !isDone())) {
@@ -77,11 +82,14 @@ final class QueryRun {
                         return true;
                     });
                 }
+                roomIsSound = fault == null;
             }
             succeeded = true;
         } finally {
             application.runningQueries.decrementAndGet();
-            release(succeeded, moreFollows);
+            if (!succeeded) {
+                statement.giveUp();
+            }
         }
     }
 
@@ -89,35 +97,28 @@ final class QueryRun {
         return progress.isDone(fragments.get(fragments.size() - 1));
     }
 
-    private void release(boolean succeeded, boolean moreFollows) {
-        Stage last = stage;
-        if (last != null && succeeded && moreFollows) {
-            releaseBeforeNext(last);
-        } else if (last != null) {
-            application.inBackground(() -> last.release(succeeded));
-        }
-    }
-
-    private static void releaseBeforeNext(Stage ended) {
-        if (!ended.release(true)) {
-            throw new PlacementException("Tollgate cannot be reached, so the rest of the query may not run.");
-        }
-    }
-
-    private boolean checkBill() {
+    private boolean checkPlan() {
+        statement.booking.open(sizes);
         admission.checkBill(
                 sizes.toQuote().stream().filter(Demand::crossesSites).toList());
         return true;
     }
 
     private Stage admitNext() {
-        if (stage != null) {
-            // While it is held the estate is not idle, and prices could send the next stage by a dearer route.
-            releaseBeforeNext(stage);
+        room.endBeside();
+        if (!roomIsSound) {
+            room.release();
         }
-        Stage wide = tryWide();
-        stage = wide == null ? admitNarrow() : wide;
-        return stage;
+        Stage stage = tryWide();
+        if (stage == null && room.reservation() != null) {
+            Demand demand = sizes.narrow();
+            stage = new Takeover(statement, pins).start(demand, request(demand));
+        }
+        if (stage != null) {
+            return stage;
+        }
+        room.release();
+        return queue();
     }
 
     /** The application's queries get equal shares of each site. */
@@ -127,24 +128,33 @@ final class QueryRun {
         if (choice == null) {
             return null;
         }
-        Reservation answer = admission.tryWide(request(choice.wide()).atItsData(), request(choice.narrow()));
-        return answer == null ? null : new Stage(statement, pins, choice.wide(), answer);
+        Reservation answer =
+                admission.tryWide(request(choice.wide()).atItsData(), request(choice.narrow()), room.reservation());
+        return answer == null ? null : begin(choice.wide(), answer);
     }
 
-    private Stage admitNarrow() {
+    private Stage begin(Demand demand, Reservation answer) {
+        Stage stage = new Stage(statement, pins, demand, answer, null);
+        room.pass(stage);
+        return stage;
+    }
+
+    /** For the first stage, and for a later one whose statement holds nothing. */
+    private Stage queue() {
         int rejections = 0;
         while (true) {
             Set<String> closedSites = application.closedSites();
             Demand demand = sizes.narrow();
-            Reservation answer = admission.ask(request(demand), rejections);
+            Request request = request(demand);
+            Reservation answer = admission.ask(request, rejections);
             if (!(answer.record().decision() instanceof Decision.Rejection no)) {
-                return new Stage(statement, pins, demand, answer);
+                return begin(demand, answer);
             }
             application.forgetTopology();
             if (!application.closedSites().equals(closedSites)) {
                 continue; // Its planned time was for other transfers.
             }
-            if (Admission.isTooLarge(no) && sizes.halve(demand)) {
+            if (Admission.isTooLarge(no) && (sizes.dropRoom(request) || sizes.halve(demand))) {
                 continue;
             }
             Deadline deadline = admission.deadline;
@@ -163,13 +173,7 @@ final class QueryRun {
     }
 
     private Request request(Demand demand) {
-        Request full = demand.request();
-        Deadline deadline = admission.deadline;
-        if (deadline == null) {
-            return full;
-        }
-        double share = ranOutOfTime ? 1 : sizes.shareOfWork(demand);
-        return full.withDeadline(deadline.forStage(full.durationS(), share, System.nanoTime()));
+        return sizes.request(demand, ranOutOfTime);
     }
 
     private static Collection<String> blockers(Decision.Rejection no) {

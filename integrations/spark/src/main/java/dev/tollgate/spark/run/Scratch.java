@@ -10,6 +10,7 @@ import dev.tollgate.spark.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.spark.TaskContext;
@@ -38,6 +40,9 @@ final class Scratch {
     private static final Logger LOG = LoggerFactory.getLogger(Scratch.class);
 
     static final int COPIES_AT_ONCE = 8;
+
+    /** A job that deletes keeps a far slot for a round trip, which would otherwise be a large part of a busy application's load. */
+    private static final Duration BETWEEN_DELETIONS = Duration.ofSeconds(3);
 
     private final Application application;
     final Settings.Site home;
@@ -147,6 +152,9 @@ final class Scratch {
             } catch (Exception fault) {
                 LOG.warn("Cannot delete {} at {} now: {}", folders, site, fault.getMessage());
                 due.addAll(folders); // For the next statement that ends there.
+            }
+            if (application.runningQueries.get() > 1) {
+                LockSupport.parkNanos(BETWEEN_DELETIONS.toNanos());
             }
         }
     }

@@ -19,7 +19,9 @@ import dev.tollgate.spark.relay.ListedCopies;
 import dev.tollgate.spark.relay.RelayClient;
 import dev.tollgate.spark.relay.RelayFault;
 import dev.tollgate.spark.settings.Settings;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,8 +30,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,20 +44,23 @@ import org.jspecify.annotations.Nullable;
 /** What runs under one lease: works on their cores, or the fetching of their outputs over its links. */
 final class Stage {
     final Reservation reservation;
+    final Lease lease;
+    final Demand demand;
 
-    private final Demand demand;
     private final Statement statement;
     private final Application application;
     private final Settings settings;
     private final Placement placement;
     private final Supervisor supervisor;
-    private final Lease lease;
-    private final Map<String, Slots> slots = new HashMap<>();
+    private final Lease cores;
+    private final Map<String, Slots> slots = new ConcurrentHashMap<>();
+    private final Map<Work, Map<String, Double>> coreSBySite = new HashMap<>();
     private final Executors.Pins pins;
     private final List<Work> toRun;
     private final Traffic traffic;
 
-    Stage(Statement statement, Executors.Pins pins, Demand demand, Reservation reservation) {
+    /** {@code kept} has its cores, if its own reservation has only its transfers. */
+    Stage(Statement statement, Executors.Pins pins, Demand demand, Reservation reservation, @Nullable Lease kept) {
         this.statement = statement;
         this.pins = pins;
         this.demand = demand;
@@ -62,11 +69,10 @@ final class Stage {
         settings = application.settings;
         placement = reservation.placement();
         lease = new Lease(reservation);
+        cores = kept == null ? lease : kept;
         traffic = new Traffic(application, reservation.id());
         supervisor = new Supervisor(statement.session, this::keepToLease, reservation::down);
-        toRun = demand.works().stream()
-                .filter(work -> demand.of(work).first() >= 0)
-                .toList();
+        toRun = demand.toRun();
     }
 
     /** Returns the first fault. An output that its placement does not cover is left for a later stage. */
@@ -84,6 +90,7 @@ final class Stage {
 
     private void keepToLease() {
         lease.check();
+        cores.check();
         slots.values().forEach(own -> own.follow(application.context));
     }
 
@@ -99,6 +106,7 @@ final class Stage {
             return fault;
         }
         traffic.allTasksEnded();
+        slots.keySet().forEach(this::learnSpeed);
         Supplier<@Nullable Throwable> fetches = () -> supervisor.await(
                 demand.works().stream().filter(this::covers).map(this::fetch).toList());
         return toRun.isEmpty()
@@ -116,39 +124,81 @@ final class Stage {
         return resourcesOf(placement.parts().stream());
     }
 
-    /** Once its cancelled tasks have ended. If they take long, the statement goes on without waiting for that. */
-    boolean release(boolean completed) {
+    double plannedS() {
+        return demand.plannedS();
+    }
+
+    double fullSpeedS() {
+        return demand.fullSpeedS();
+    }
+
+    /** By site, so far. Any thread may ask. */
+    Map<String, Double> usedSlotS() {
+        Map<String, Double> used = new HashMap<>();
+        slots.forEach((site, own) -> used.put(site, own.usedS()));
+        return used;
+    }
+
+    /**
+     * Once its cancelled tasks have ended. If they take long, the statement goes on without waiting for that. False if Tollgate
+     * could not be reached.
+     *
+     * @param overrun its time at full speed over its planned time, if that is to be reported
+     * @param then releases what else its tasks have run on
+     */
+    boolean release(boolean completed, @Nullable Double overrun, BooleanSupplier then) {
+        BooleanSupplier afterLastTask = () -> {
+            slots.values().forEach(Slots::awaitLastTask);
+            boolean reached = lease.release(completed && !reservation.gaveUp(), () -> actual(overrun));
+            return then.getAsBoolean() && reached;
+        };
         if (slots.values().stream().allMatch(Slots::awaitIdle)) {
-            return releaseAfterLastTask(completed);
+            return afterLastTask.getAsBoolean();
         }
-        application.inBackground(() -> releaseAfterLastTask(completed));
+        application.inBackground(afterLastTask::getAsBoolean);
         return true;
     }
 
-    private boolean releaseAfterLastTask(boolean completed) {
-        slots.values().forEach(Slots::awaitLastTask);
-        return lease.release(completed && !reservation.gaveUp(), this::actual);
-    }
-
-    private Actual actual() {
+    private Actual actual(@Nullable Double overrun) {
         return new Actual(
                 toRun.stream().mapToLong(Work::bytes).sum() / 1e9,
                 toRun.stream().mapToDouble(work -> work.coreS).sum(),
                 traffic.total(),
-                placement.paced() ? demand.fullSpeedS() : null);
+                overrun != null ? Double.valueOf(plannedS() * overrun) : placement.paced() ? Double.valueOf(fullSpeedS()) : null);
     }
 
     private void openSlots(String site) {
         slots.computeIfAbsent(
-                site, name -> Slots.repeatable(settings.site(site), () -> lease.coresAt(site), lease::timeLeft));
+                site,
+                name -> Slots.repeatable(
+                        settings.site(site), statement.admission.urgency(), () -> cores.coresAt(site), this::timeLeft));
+    }
+
+    private Duration timeLeft() {
+        return Collections.min(List.of(lease.timeLeft(), cores.timeLeft()));
+    }
+
+    /** The works at a site share its slots, so their time there is divided by their processor times. */
+    private void learnSpeed(String site) {
+        double usedS = requireNonNull(slots.get(site)).usedS();
+        double allCoreS = coreSBySite.values().stream()
+                .mapToDouble(own -> own.getOrDefault(site, 0.0))
+                .sum();
+        coreSBySite.forEach((work, own) -> {
+            double slotS = allCoreS == 0 ? 0 : usedS * own.getOrDefault(site, 0.0) / allCoreS;
+            work.slotS += slotS;
+            if (own.keySet().equals(Set.of(site))) {
+                application.speeds.learn(demand.estimates.jobAt(work, site), slotS);
+            }
+        });
     }
 
     /** The works at a site share its slots, so a long one can use the cores that a short one leaves. */
     private int tasksOf(Work work, String site, double share) {
         double own = placement.floor() < 1
                 ? demand.shortTasks(work)
-                : demand.inputs.get(demand.of(work).first()).cores();
-        return (int) Math.max(1, Math.max(own * share + 1e-6, Math.min(lease.coresAt(site), demand.usefulTasks(work))));
+                : Math.ceil(demand.inputs.get(demand.of(work).first()).cores());
+        return (int) Math.max(1, Math.max(own * share + 1e-6, Math.min(cores.coresAt(site), demand.usefulTasks(work))));
     }
 
     /** Whether all that it made abroad was admitted, on a route that it may take. */
@@ -204,10 +254,14 @@ final class Stage {
             jobs.values().forEach(job -> running.add(supervisor.fork(job::run)));
             List<Work.Output> made = new ArrayList<>();
             Supervisor.joinAll(running).forEach(made::addAll);
+            Map<String, Double> bySite = new HashMap<>();
+            jobs.forEach((site, job) -> bySite.put(site, job.coreS()));
             double coreS = jobs.values().stream().mapToDouble(SiteJob::coreS).sum();
             double tookS = (System.nanoTime() - startNanos) / 1e9;
             return () -> {
+                coreSBySite.put(work, bySite);
                 work.coreS = coreS;
+                work.slotS = 0;
                 work.made = made;
                 application.sizes.learn(work.fragment.shape, work.inputGb(), new Usage(coreS, tookS, work.madeGb()));
             };

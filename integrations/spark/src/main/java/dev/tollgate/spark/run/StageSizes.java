@@ -2,9 +2,12 @@ package dev.tollgate.spark.run;
 
 import dev.tollgate.spark.plan.Fragment;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Chooses the works of a query's next stage, and how much to ask for them. */
@@ -29,6 +32,9 @@ final class StageSizes {
     /** A stage that is still too large, with one core and this much of its rate, is refused for another cause. */
     private static final double LEAST_RATE = 1.0 / 64;
 
+    /** Estimates err, so only a statement that needs this many times its deadline is refused on an idle estate. */
+    private static final double HOPELESS = 2;
+
     private final Statement statement;
     private final Application application;
     private final List<Fragment> fragments;
@@ -41,6 +47,9 @@ final class StageSizes {
 
     private double rate = 1;
 
+    /** Until that has made a stage too large. */
+    private boolean holdsRoom = true;
+
     /** The caller adds to {@code lost} the sites and links that nothing can cross. */
     StageSizes(Statement statement, List<Fragment> fragments, Set<String> lost) {
         this.statement = statement;
@@ -51,9 +60,12 @@ final class StageSizes {
 
     /** All that is still to do, for its bill. */
     List<Demand> toQuote() {
-        Estimates estimates = estimates(SITE_SHARE);
+        return toQuote(unfinished(), estimates(SITE_SHARE));
+    }
+
+    private List<Demand> toQuote(List<Work> works, Estimates estimates) {
         List<Demand> all = new ArrayList<>();
-        for (List<Work> rest = unfinished(); !rest.isEmpty(); ) {
+        for (List<Work> rest = works; !rest.isEmpty(); ) {
             Demand some = Demand.toQuote(rest, estimates, margin);
             all.add(some);
             rest = rest.subList(some.works().size(), rest.size());
@@ -89,18 +101,61 @@ final class StageSizes {
         return harmless && wide.cores() > narrow().cores() ? new Choice(wide, narrow) : null;
     }
 
-    /** Of the planned time of all that is still to do. */
-    double shareOfWork(Demand stage) {
-        Estimates estimates = estimates(SITE_SHARE);
-        double ownS = 0;
-        double allS = 0;
-        for (Work work : unfinished()) {
-            allS += Demand.toQuote(List.of(work), estimates, margin).request().durationS();
-            if (stage.works().contains(work)) {
-                ownS += Demand.of(List.of(work), estimates, margin).request().durationS();
-            }
+    /** That stage, and then the other works in the order in which their feeds will be done. */
+    Forecast forecast(Demand stage) {
+        Estimates estimates = stage.estimates;
+        Map<String, Integer> slots = cores(1);
+        double gbps = application.narrowestGbps();
+        Map<Fragment, Integer> depths = new HashMap<>();
+        for (Fragment fragment : fragments) {
+            depths.put(
+                    fragment,
+                    fragment.feeds().stream()
+                            .mapToInt(feed -> depths.getOrDefault(feed, 0) + 1)
+                            .max()
+                            .orElse(0));
         }
-        return ownS / allS;
+        List<List<Work>> steps = new ArrayList<>(List.of(List.copyOf(stage.works())));
+        steps.addAll(unfinished().stream()
+                .filter(work -> !stage.works().contains(work))
+                .collect(Collectors.groupingBy(
+                        work -> depths.getOrDefault(work.fragment, 0), TreeMap::new, Collectors.toList()))
+                .values());
+        return new Forecast(steps.stream()
+                .flatMap(works -> toQuote(works, estimates).stream())
+                .map(step -> step.step(slots, gbps))
+                .toList());
+    }
+
+    /** By processor time, which a busy estate does not stretch. */
+    boolean isHopelessWithin(double seconds) {
+        Estimates estimates = estimates(SITE_SHARE);
+        int slots = cores(1).values().stream().mapToInt(Integer::intValue).sum();
+        double coreS = unfinished().stream()
+                .filter(estimates::knows)
+                .mapToDouble(work -> estimates.of(work).coreS())
+                .sum();
+        return coreS / slots > HOPELESS * seconds;
+    }
+
+    /** What that stage asks for, with room for the later ones, and with its part of the time unless it gets {@code allTheTime}. */
+    Request request(Demand stage, boolean allTheTime) {
+        Forecast forecast = forecast(stage);
+        Deadline deadline = statement.admission.deadline;
+        Map<String, Double> room = new TreeMap<>();
+        if (holdsRoom && !statement.admission.preemptible) {
+            room.putAll(deadline == null ? forecast.laterMeans() : forecast.laterPeaks());
+            statement.sitesNeededLater().forEach(site -> room.putIfAbsent(site, 1.0));
+            room.replaceAll((site, cores) -> cores - stage.coresBySite().getOrDefault(site, 0.0));
+            room.values().removeIf(cores -> cores <= 0);
+            room.keySet().retainAll(stage.estimates.limits.sites());
+        }
+        Request full = stage.request().withRoom(room);
+        if (deadline == null) {
+            return full;
+        }
+        double share = allTheTime ? 1 : Math.min(1, full.durationS() / forecast.plannedS());
+        return full.withDeadline(deadline.forStage(full.durationS(), share, System.nanoTime()));
     }
 
     /** After that stage was too large. False if it can be no smaller. */
@@ -111,6 +166,12 @@ final class StageSizes {
         mostCores = refused.cores() > 1 ? refused.cores() / 2 : mostCores;
         rate /= 2;
         return true;
+    }
+
+    /** After a stage was too large with its room. False if it had none. */
+    boolean dropRoom(Request refused) {
+        holdsRoom &= refused.room().isEmpty();
+        return !refused.room().isEmpty();
     }
 
     /** After a stage read more than it had declared. False if it has too often. */

@@ -12,7 +12,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.commons.lang3.function.Failable;
@@ -30,8 +32,8 @@ import org.apache.spark.sql.execution.columnar.InMemoryTableScanExec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One execution of a plan. Its scalar subqueries and cached tables come first, each as a query of its own, so that it never
- * waits for an admission while it holds a lease.
+ * One execution of a plan. Its scalar subqueries and cached tables come first. A subquery passes its {@link Room} on, and a cache is
+ * filled by a statement of its own.
  */
 public final class Statement implements AutoCloseable {
     /** Rows at the driver's site. */
@@ -61,15 +63,28 @@ public final class Statement implements AutoCloseable {
         List<Fragment> apply(Cutter cutter, SparkPlan plan);
     }
 
+    /** What comes after one of its queries. */
+    private enum Sequel {
+        NOTHING,
+        /** Jobs that are admitted by themselves. */
+        OTHER_JOBS,
+        /** Another query of this statement. */
+        QUERY,
+        WRITE
+    }
+
     final SparkSession session;
     public final Application application;
     final Scratch scratch;
     final Admission admission;
+    final Room room;
+    final Booking booking;
     final Progress progress = new Progress();
 
     private final Consumer<CollectMetricsExec> observers;
     private final Map<SparkPlan, Fragment> byExchange = new HashMap<>();
     private final Map<SparkPlan, Value> bySubquery = new HashMap<>();
+    private final Set<String> sitesNeededLater = new HashSet<>();
     private volatile @Nullable Fragment collected;
 
     /** {@code observers} is given each step that collects an observation's metrics. */
@@ -82,6 +97,8 @@ public final class Statement implements AutoCloseable {
         this.observers = observers;
         application = Application.of(session);
         admission = new Admission(application, caller);
+        room = new Room(application, admission);
+        booking = new Booking(application, admission);
         scratch = new Scratch(application);
     }
 
@@ -91,17 +108,22 @@ public final class Statement implements AutoCloseable {
      * @param check may refuse the rows' residency, before they are made
      */
     public Result run(SparkPlan plan, Consumer<Residency> check) {
-        return run(plan, Cutter::cut, true, check);
+        return run(plan, Cutter::cut, Sequel.OTHER_JOBS, check);
     }
 
-    /** For a cache, an RDD, or a write that makes a file of each partition. */
-    public Result runKeepingPartitions(SparkPlan plan, Consumer<Residency> check) {
-        return run(plan, Cutter::cutKeepingPartitions, true, check);
+    /** For a command, which must then call {@link #reserveFor}. It keeps its partitions if each is to be a file. */
+    public Result runToWrite(SparkPlan plan, boolean keepsPartitions, Consumer<Residency> check) {
+        return run(plan, keepsPartitions ? Cutter::cutKeepingPartitions : Cutter::cut, Sequel.WRITE, check);
+    }
+
+    /** For a cache or an RDD. */
+    Result runKeepingPartitions(SparkPlan plan, Consumer<Residency> check) {
+        return run(plan, Cutter::cutKeepingPartitions, Sequel.OTHER_JOBS, check);
     }
 
     /** For a caller that reads the rows itself. */
     Result collect(SparkPlan plan, Consumer<Residency> check) {
-        return run(plan, Cutter::cut, false, check);
+        return run(plan, Cutter::cut, Sequel.NOTHING, check);
     }
 
     /** Only tasks at the driver's site can read it. */
@@ -113,7 +135,19 @@ public final class Statement implements AutoCloseable {
     public HomeLease reserveFor(Result result) {
         double coreS = result.bytes() / 1e9 * Estimates.DEFAULT_CORE_S_PER_GB;
         double wanted = Math.min(result.partitions().size(), Math.ceil(coreS / application.settings.targetS()));
-        return HomeLease.reserve(application, admission, (int) wanted);
+        booking.close();
+        return HomeLease.reserve(application, admission, room, (int) wanted, coreS);
+    }
+
+    /** Beside those that its present query's later stages need. */
+    Set<String> sitesNeededLater() {
+        return sitesNeededLater;
+    }
+
+    /** It holds nothing afterwards. */
+    void giveUp() {
+        booking.close();
+        room.releaseInBackground(false);
     }
 
     /** It throws if the statement is cancelled meanwhile, or its application ends. */
@@ -136,27 +170,52 @@ public final class Statement implements AutoCloseable {
 
     @Override
     public void close() {
+        giveUp();
         scratch.deleteAbroad();
         scratch.deleteAtHome();
     }
 
-    private Result run(SparkPlan plan, Cut cut, boolean moreFollows, Consumer<Residency> check) {
+    private Result run(SparkPlan plan, Cut cut, Sequel sequel, Consumer<Residency> check) {
         List<Residency> values = new ArrayList<>();
-        return run(withValues(plan, values), cut, values, moreFollows, check);
+        return run(withValues(plan, values), cut, values, sequel, check);
     }
 
     private Result run(
-            SparkPlan plan, Cut cut, List<Residency> values, boolean moreFollows, Consumer<Residency> check) {
+            SparkPlan plan, Cut cut, List<Residency> values, Sequel sequel, Consumer<Residency> check) {
         Residency constants = values.stream().reduce(Residency.ANYWHERE, Residency::and);
         var shared = session.sessionState().conf().exchangeReuseEnabled() ? byExchange : null;
         Cutter cutter = new Cutter(application.settings.folders(), constants, this::load, shared);
         List<Fragment> fragments = cut.apply(cutter, plan);
         Fragment last = fragments.get(fragments.size() - 1);
         check.accept(last.output());
-        Plans.nodes(plan).forEach(Statement::makeDeferredRows);
-        collected = moreFollows ? null : last;
-        new QueryRun(this, fragments).execute(moreFollows);
+        Plans.nodes(plan).forEach(this::makeDeferredRows);
+        collected = sequel == Sequel.NOTHING ? last : null;
+        expect(sequel, fragments);
+        new QueryRun(this, fragments).execute(sequel != Sequel.NOTHING);
+        if (sequel != Sequel.WRITE) {
+            booking.close();
+        }
+        if (sequel == Sequel.NOTHING) {
+            room.releaseInBackground(true);
+        } else if (sequel == Sequel.OTHER_JOBS) {
+            room.release();
+        }
         return new Result(progress.partitions(last, scratch.home), plan.output().size(), last.output());
+    }
+
+    /** A plan cannot be cut before its subqueries have their values. It is taken to read at the same sites as they do. */
+    private void expect(Sequel sequel, List<Fragment> fragments) {
+        sitesNeededLater.clear();
+        if (sequel == Sequel.QUERY || sequel == Sequel.WRITE) {
+            sitesNeededLater.add(application.settings.home());
+        }
+        if (sequel == Sequel.QUERY) {
+            fragments.stream()
+                    .flatMap(fragment -> fragment.parts().stream())
+                    .flatMap(part -> part.shards().stream())
+                    .filter(shard -> !shard.folder().hasCopies())
+                    .forEach(shard -> sitesNeededLater.addAll(shard.folder().sites()));
+        }
     }
 
     /** Adds the residency of each value that it puts in. */
@@ -179,7 +238,7 @@ public final class Statement implements AutoCloseable {
         SparkPlan plan = withValues(placed.plan(), inner);
         Value value = bySubquery.get(plan.canonicalized());
         if (value == null || !session.sessionState().conf().subqueryReuseEnabled()) {
-            Result result = run(plan, Cutter::cut, inner, true, any -> {});
+            Result result = run(plan, Cutter::cut, inner, Sequel.QUERY, any -> {});
             value = new Value(onlyValue(subquery, result), result.residency());
             bySubquery.put(plan.canonicalized(), value);
         }
@@ -197,16 +256,19 @@ public final class Statement implements AutoCloseable {
         }
     }
 
-    /** An RDD may come from another DataFrame, whose query runs when its lineage is first asked for. */
-    private static void makeDeferredRows(SparkPlan step) {
+    /** An RDD may come from another DataFrame, whose query runs when its lineage is first asked for. That may need this one's room. */
+    private void makeDeferredRows(SparkPlan step) {
         if (step instanceof RDDScanExec scan) {
+            room.release();
             Lineage.of(scan.rdd());
         } else if (step instanceof ExternalRDDScanExec<?> scan) {
+            room.release();
             Lineage.of(scan.rdd());
         }
     }
 
     private Residency load(InMemoryTableScanExec cached) {
+        room.release(); // The statement that fills the cache may need it.
         Residency rows =
                 cached.relation().cachedPlan() instanceof PlacedExec placed ? placed.runForCache() : Residency.ANYWHERE;
         if (cached.relation().cacheBuilder().storageLevel().replication() > 1

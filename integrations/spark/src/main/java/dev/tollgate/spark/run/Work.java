@@ -53,6 +53,10 @@ final class Work {
     volatile boolean fetched;
 
     volatile double coreS;
+
+    /** For how long its tasks kept their slots. */
+    volatile double slotS;
+
     private int remakes;
 
     Work(Fragment fragment, Fragment.Part part) {

@@ -71,9 +71,7 @@ public record FileWrite(InsertIntoHadoopFsRelationCommand insert, Destinations d
                 .orElseThrow();
         try (Statement statement = query.statement()) {
             Consumer<Residency> check = rows -> destinations.check(insert, rows);
-            Statement.Result result = keepsLayout(query.plan())
-                    ? statement.runKeepingPartitions(query.plan(), check)
-                    : statement.run(query.plan(), check);
+            Statement.Result result = statement.runToWrite(query.plan(), keepsLayout(query.plan()), check);
             boolean deletesFirst = destinations.deletesFirst(insert);
             Executors.Pins pins = statement.application.executors.pins();
             String home = statement.application.settings.home();

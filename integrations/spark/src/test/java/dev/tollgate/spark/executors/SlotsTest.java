@@ -19,7 +19,7 @@ class SlotsTest {
     private static final Settings.Site SITE = new Settings.Site("lon", "", "", "");
 
     private final AtomicInteger cores = new AtomicInteger(3);
-    private final Slots slots = Slots.repeatable(SITE, cores::get, () -> Duration.ofMinutes(1));
+    private final Slots slots = Slots.repeatable(SITE, null, cores::get, () -> Duration.ofMinutes(1));
     private final List<TaskInfo> tasks = IntStream.range(0, 3)
             .mapToObj(id -> new TaskInfo(id, id, 0, id, 1, "1", "host", TaskLocality.ANY(), false))
             .toList();
@@ -55,7 +55,7 @@ class SlotsTest {
 
     @Test
     void workThatCouldWriteTwiceLapsesAndIsNotRunAgain() {
-        try (Slots once = new Slots(SITE, cores::get, () -> Duration.ofMinutes(1))) {
+        try (Slots once = new Slots(SITE, null, cores::get, () -> Duration.ofMinutes(1))) {
             tasks.forEach(task -> once.take(task, () -> true));
             assertThat(once.toKill(0)).isEmpty();
             cores.set(1);

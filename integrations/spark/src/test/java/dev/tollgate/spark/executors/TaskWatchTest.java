@@ -145,7 +145,7 @@ class TaskWatchTest {
     }
 
     private static Slots slots(Supplier<Duration> timeLeft) {
-        return new Slots(SITE, () -> 1, timeLeft);
+        return new Slots(SITE, null, () -> 1, timeLeft);
     }
 
     private JavaFutureAction<Void> startTask(Slots slots) {
@@ -275,6 +275,7 @@ class TaskWatchTest {
     void aTaskThatWritesOnlyScratchFilesIsRunAgainAfterItsExecutorHasStoppedIt() throws Exception {
         try (Slots slots = Slots.repeatable(
                 SITE,
+                null,
                 () -> 1,
                 () -> began.getCount() == 0 && interrupted.getCount() > 0 ? Duration.ZERO : Duration.ofHours(1))) {
             JavaFutureAction<Void> job = startTask(slots);
