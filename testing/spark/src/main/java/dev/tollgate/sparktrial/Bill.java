@@ -15,6 +15,9 @@ final class Bill {
     final List<JsonNode> releases = new ArrayList<>();
     final List<JsonNode> claims = new ArrayList<>();
 
+    /** What each stage used is in its release, or in a later report if the next stage replaced it. */
+    final List<JsonNode> usage = new ArrayList<>();
+
     Bill(List<JsonNode> events, String label) {
         Set<String> ids = new HashSet<>();
         for (JsonNode event : events) {
@@ -28,6 +31,9 @@ final class Bill {
                 releases.add(event);
             } else if (type.equals("claim") && ids.contains(event.get("id").asText())) {
                 claims.add(event);
+            }
+            if (event.has("actual") && ids.contains(event.path("id").asText())) {
+                usage.add(event.get("actual"));
             }
         }
     }
@@ -92,8 +98,8 @@ final class Bill {
 
     Map<String, Long> measuredBytes() {
         Map<String, Long> bytes = new TreeMap<>();
-        for (JsonNode release : releases) {
-            release.at("/actual/link_bytes")
+        for (JsonNode actual : usage) {
+            actual.path("link_bytes")
                     .properties()
                     .forEach(link -> bytes.merge(link.getKey(), link.getValue().asLong(), Long::sum));
         }
@@ -111,9 +117,11 @@ final class Bill {
 
     /** Whether some input was admitted twice, as after a fault, or after a relay refused to move more than was declared. */
     boolean repeatsAStage() {
-        List<String> read = admissions.stream()
-                .map(admission ->
-                        admission.at("/query/inputs").findValuesAsText("name").toString())
+        List<List<String>> read = admissions.stream()
+                .map(admission -> admission.at("/query/inputs").findValuesAsText("name").stream()
+                        .filter(name -> !name.startsWith("room#"))
+                        .toList())
+                .filter(names -> !names.isEmpty())
                 .toList();
         return Set.copyOf(read).size() < read.size();
     }

@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.commons.lang3.function.Failable;
 
 /** A Tollgate cluster of three sites with their relays, driven as a user would: by the command line and HTTP. */
 final class Estate {
@@ -234,6 +236,13 @@ final class Estate {
         if (!Processes.JSON.readTree(record).path("may_run").asBoolean()) {
             throw new IllegalStateException("The cores were not reserved: " + record);
         }
+        return id;
+    }
+
+    /** As {@link #hold}, but it returns once the query is waiting, or has its cores. */
+    CompletableFuture<String> awaitTurn(String tenant, String site, int cores) throws Exception {
+        CompletableFuture<String> id = CompletableFuture.supplyAsync(() -> Failable.get(() -> hold(tenant, site, cores)));
+        Processes.await("the other query to wait", () -> hasWaiting() || id.isDone());
         return id;
     }
 

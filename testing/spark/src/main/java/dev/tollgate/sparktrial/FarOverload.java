@@ -1,10 +1,14 @@
 package dev.tollgate.sparktrial;
 
+import dev.tollgate.sparktrial.OverloadMix.Arrival;
+import dev.tollgate.sparktrial.OverloadMix.Kind;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -14,59 +18,47 @@ import java.util.concurrent.TimeUnit;
 
 /** Sends dashboards and ETL writes over far links, whether or not the earlier ones have ended, and counts those on time. */
 final class FarOverload {
-    private enum Kind {
-        DASHBOARDS(2, 15, 5, 10),
-        ETL(0.25, 60, 1, 40);
+    static final String WITH_DEADLINES = "deadlines";
 
-        final double perS;
-        final int dueS;
-        final int value;
-        final int maxWaitS;
-
-        Kind(double perS, int dueS, int value, int maxWaitS) {
-            this.perS = Double.parseDouble(FarTrial.option(name() + "_PER_S", perS));
-            this.dueS = dueS;
-            this.value = value;
-            this.maxWaitS = maxWaitS;
-        }
-
-        String draw(Random random) {
-            if (this == ETL) {
-                // Its output is small, since plain Spark writes from any site for nothing.
-                return "SELECT /*+ MERGE(orders) */ o_orderdate, sum(l_extendedprice * (1 - l_discount)) AS revenue,"
-                        + " max(o_custkey) AS customer FROM lineitem JOIN orders ON l_orderkey = o_orderkey"
-                        + " WHERE l_quantity > " + random.nextInt(10, 16) + " GROUP BY 1";
-            }
-            return random.nextBoolean()
-                    ? "SELECT sum(l_extendedprice * l_discount) FROM lineitem WHERE l_quantity < 24"
-                            + " AND year(l_shipdate) = " + random.nextInt(1993, 1998)
-                    : "SELECT o_orderpriority, count(*) FROM orders WHERE o_totalprice > " + random.nextInt(1000, 9000)
-                            + " GROUP BY 1";
-        }
-    }
-
-    private record Arrival(double atS, Kind kind, String query) {}
+    private static final int WARMING_ROUNDS = 6;
 
     private record Sent(Kind kind, String query, Path folder, CompletableFuture<Analyst.Reply> reply) {}
 
     private final FarTrial trial;
-    private final boolean statesDeadlines = FarTrial.option("DEADLINES", "off").equals("on");
+    private final OverloadMix mix = OverloadMix.valueOf(FarTrial.option("MIX", "steady").toUpperCase(Locale.ROOT));
     private final List<Sent> all = new ArrayList<>();
 
     FarOverload(FarTrial trial) {
         this.trial = trial;
     }
 
-    void run(int seconds) throws Exception {
-        trial.arms.values().parallelStream().forEach(analyst -> {
+    /** Plain Spark at its best: dashboards get every free slot first, and shuffles are packed well. */
+    static Map<String, String> tuned(Processes processes) throws IOException {
+        Path pools = Files.writeString(
+                processes.folder.resolve("pools.xml"),
+                "<allocations><pool name='DASHBOARDS'><weight>5</weight><minShare>" + FarTrial.CORES * Lake.SITES.size()
+                        + "</minShare></pool><pool name='ETL'><weight>1</weight></pool></allocations>");
+        return Map.of(
+                "spark.scheduler.mode", "FAIR",
+                "spark.scheduler.allocation.file", pools.toUri().toString(),
+                "spark.io.compression.codec", "zstd");
+    }
+
+    void run() throws Exception {
+        trial.arms.values().stream().distinct().parallel().forEach(analyst -> {
             Random random = new Random(0);
-            for (int i = 0; i < 10; i++) {
-                Kind kind = i < 8 ? Kind.DASHBOARDS : Kind.ETL;
-                send(analyst, kind, kind.draw(random)).reply().join();
+            for (int round = 0; round < WARMING_ROUNDS; round++) {
+                List<Sent> sent = new ArrayList<>();
+                for (int i = 0; i < 6; i++) {
+                    Kind kind = i == 0 && round % 2 == 0 ? Kind.ETL : Kind.DASHBOARDS;
+                    sent.add(send(analyst, kind, mix.draw(kind, random), false));
+                }
+                sent.forEach(one -> one.reply().join());
             }
         });
         trial.delay();
-        List<Arrival> arrivals = arrivals(seconds);
+        List<Arrival> arrivals = mix.arrivals(
+                Long.parseLong(FarTrial.option("SEED", 1)), Double.parseDouble(FarTrial.option("LOAD_S", 60)));
         for (String arm : trial.arms.keySet()) {
             trial.countingUnpaidReads(() -> load(arm, arrivals));
         }
@@ -74,54 +66,45 @@ final class FarOverload {
         checkResults();
     }
 
-    private static List<Arrival> arrivals(int seconds) {
-        Random random = new Random(Long.parseLong(FarTrial.option("SEED", 1)));
-        List<Arrival> arrivals = new ArrayList<>();
-        for (Kind kind : Kind.values()) {
-            for (double atS = random.nextDouble() / kind.perS;
-                    atS < seconds;
-                    atS += random.nextDouble(0.5, 1.5) / kind.perS) {
-                arrivals.add(new Arrival(atS, kind, kind.draw(random)));
-            }
-        }
-        arrivals.sort(Comparator.comparingDouble(Arrival::atS));
-        return arrivals;
-    }
-
     private void load(String arm, List<Arrival> arrivals) throws Exception {
         Analyst analyst = trial.arms.get(arm);
-        Map<Kind, Double> aloneS = new HashMap<>();
+        boolean withDeadlines = arm.equals(WITH_DEADLINES);
         for (Kind kind : Kind.values()) {
-            aloneS.put(
-                    kind,
-                    send(analyst, kind, kind.draw(new Random(0))).reply().join().seconds());
+            send(analyst, kind, mix.draw(kind, new Random(0)), withDeadlines).reply().join();
         }
         long before = trial.network.carried();
         long startNanos = System.nanoTime();
         List<Sent> sent = new ArrayList<>();
         for (Arrival arrival : arrivals) {
             TimeUnit.NANOSECONDS.sleep(startNanos + (long) (arrival.atS() * 1e9) - System.nanoTime());
-            sent.add(send(analyst, arrival.kind(), arrival.query()));
+            sent.add(send(analyst, arrival.kind(), arrival.query(), withDeadlines));
         }
+        int value = 0;
+        int onTime = 0;
+        int admitted = 0;
         for (Kind kind : Kind.values()) {
             List<Sent> own = sent.stream().filter(one -> one.kind() == kind).toList();
             Map<String, Integer> counts = new TreeMap<>(Map.of("on time", 0));
             own.forEach(one -> counts.merge(outcome(one), 1, Integer::sum));
-            System.out.printf(
-                    "%-8s %-10s %3d of %3d on time %s. One alone takes %.1f s.%n",
-                    arm, kind, counts.remove("on time"), own.size(), counts, aloneS.get(kind));
+            value += kind.value * counts.get("on time");
+            onTime += counts.get("on time");
+            admitted += own.size() - counts.getOrDefault("refused", 0);
+            System.out.printf("%-9s %-10s %3d of %3d on time %s%n", arm, kind, counts.remove("on time"), own.size(), counts);
         }
-        System.out.printf("%-8s moved %.0f MB%n", arm, (trial.network.carried() - before) / 1e6);
+        System.out.printf(
+                "%-9s value on time %d, %.0f%% of the admitted on time, %.0f MB%n",
+                arm, value, 100.0 * onTime / Math.max(1, admitted), (trial.network.carried() - before) / 1e6);
         all.addAll(sent);
     }
 
-    private Sent send(Analyst analyst, Kind kind, String query) {
+    private Sent send(Analyst analyst, Kind kind, String query, boolean withDeadline) {
         String label = kind + "-" + UUID.randomUUID();
         Path folder = trial.out.resolve(label);
         Map<String, String> terms = new HashMap<>();
         terms.put("spark.tollgate.value", "" + kind.value);
-        terms.put("spark.tollgate.maxWaitSeconds", "" + kind.maxWaitS);
-        if (statesDeadlines) {
+        terms.put("spark.scheduler.pool", kind.name());
+        terms.put("spark.tollgate.maxWaitSeconds", withDeadline ? "0" : "" + kind.maxWaitS);
+        if (withDeadline) {
             terms.put("spark.tollgate.finishWithinSeconds", "" + kind.dueS);
         }
         String sql = kind == Kind.ETL ? "INSERT OVERWRITE DIRECTORY '" + folder + "' USING parquet " + query : query;

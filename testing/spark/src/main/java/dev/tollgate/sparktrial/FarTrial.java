@@ -12,7 +12,7 @@ import org.apache.commons.lang3.function.FailableRunnable;
 
 /** TPC-H at three far sites. Plain Spark and Spark with Tollgate each have a driver at fra, and an executor at each site. */
 final class FarTrial {
-    static final int CORES = 4;
+    static final int CORES = Integer.parseInt(option("SITE_CORES", 4));
 
     /** BBR keeps a connection's least round trip for this long. */
     private static final int LEARNING_S = 10;
@@ -32,6 +32,18 @@ final class FarTrial {
     private final Path unpaid;
 
     FarTrial(Processes processes, Checks checks, double scale, Map<String, String> more) throws Exception {
+        this(processes, checks, scale, more, Map.of(), "plain Tollgate");
+    }
+
+    /** {@code more} settings are for both drivers, and {@code tuning} is for plain Spark's. */
+    FarTrial(
+            Processes processes,
+            Checks checks,
+            double scale,
+            Map<String, String> more,
+            Map<String, String> tuning,
+            String usualArms)
+            throws Exception {
         this.checks = checks;
         System.out.println("Starting Tollgate and Spark at " + Lake.SITES + ", in " + processes.folder);
         network = new FarNetwork(processes);
@@ -43,16 +55,18 @@ final class FarTrial {
         Estate estate = Estate.far(processes, folders, network);
         SparkCluster spark = new SparkCluster(processes, network::enter, Namespaces.SUBNET);
         spark.awaitWorkers();
-        plain = analyst(spark, "plain", LocalityFileSystem.settings(folders, unpaid), more);
+        Map<String, String> ofPlain = new HashMap<>(LocalityFileSystem.settings(folders, unpaid));
+        ofPlain.putAll(tuning);
+        plain = analyst(spark, "plain", ofPlain, more);
         placed = analyst(spark, "placed", estate.settings(spark::host), more);
-        for (String name : option("ARMS", "plain Tollgate").split(" ")) {
+        for (String name : option("ARMS", usualArms).split(" ")) {
             arms.put(
                     name,
                     switch (name) {
                         case "plain" -> plain;
-                        case "Tollgate" -> placed;
+                        case "Tollgate", FarOverload.WITH_DEADLINES -> placed;
                         default ->
-                            throw new IllegalArgumentException("ARMS may name plain and Tollgate, but not " + name);
+                            throw new IllegalArgumentException("ARMS may name plain, Tollgate and deadlines, but not " + name);
                     });
         }
         plain.awaitExecutors();

@@ -115,7 +115,11 @@ public final class Main {
             }
             case "speeds" -> {
                 Trial trial = new Trial(processes, checks, GBPS, RTT_MS);
-                new Speeds(trial, trial.untimed(Speeds.SETTINGS)).run();
+                Map<String, String> settings = new HashMap<>(FaultyFileSystem.SETTINGS);
+                settings.putAll(Speeds.SETTINGS);
+                Analyst analyst = trial.untimed(settings);
+                new Speeds(trial, analyst).run();
+                new Deadlines(trial, analyst).run();
             }
             case "sessions" -> new Sessions(new Trial(processes, checks, 100, 0)).run();
             case "thrift" -> {
@@ -130,7 +134,7 @@ public final class Main {
                 new FarStatements(new FarTrial(processes, checks, SCALE, Map.of())).run(FarStatements.SIX, true);
             case "near" ->
                 new FarStatements(new FarTrial(processes, checks, SCALE, Map.of())).run(FarStatements.ALL, false);
-            case "far-overload" -> new FarOverload(new FarTrial(processes, checks, SCALE, Map.of())).run(60);
+            case "far-overload" -> new FarOverload(new FarTrial(processes, checks, SCALE, Map.of(), FarOverload.tuned(processes), "plain Tollgate deadlines")).run();
             case "far-short" -> {
                 Map<String, String> settings = new HashMap<>(Processes.UNTIMED);
                 // At this scale every table would be small, and no join would read through the relays.

@@ -48,8 +48,8 @@ record SizeErrors(Trial trial) {
     }
 
     private static double usedCoreS(Bill bill) {
-        return bill.releases.stream()
-                .mapToDouble(release -> release.at("/actual/core_s").asDouble())
+        return bill.usage.stream()
+                .mapToDouble(actual -> actual.path("core_s").asDouble())
                 .sum();
     }
 }

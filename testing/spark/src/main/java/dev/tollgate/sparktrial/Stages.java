@@ -9,12 +9,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.apache.commons.lang3.function.Failable;
 
-/** A statement reserves one stage at a time, so it fits however many fragments it has. Once begun, it is not refused. */
+/** A statement reserves one stage at a time, so it fits however many fragments it has. Once begun, it keeps its room. */
 record Stages(Trial trial, Analyst analyst) {
     private static final String AT_SIN = " FROM readings WHERE origin = 'sin' AND day = 1";
     private static final String COUNT = "SELECT count(*)" + AT_SIN;
+
+    /** Its first stage fills its tenant's quota, so it can hold no room for the last. */
+    private static final String WITHOUT_ROOM = Driver.loggedInAs(Estate.SMALL_TENANT)
+            + "SELECT count(*) FROM readings WHERE origin <> 'fra' AND day = 1";
+
     private static final String OTHER_TENANT = "other";
 
     /** The 10 s for which Tollgate may be out of reach, and half a second to report it. */
@@ -31,10 +35,11 @@ record Stages(Trial trial, Analyst analyst) {
         finishes("a tenant that may hold two cores", Driver.loggedInAs(Estate.SMALL_TENANT) + branches(3));
         coresOrLinks();
         homeIsFull();
+        keepsItsRoom("the driver's site is wanted halfway", "", OTHER_TENANT, Estate.CORES);
         overBudgetBeforeItBegins();
         marginsFitMaxUsd();
         if (!shortForm) {
-            quotaIsTakenHalfway();
+            keepsItsRoom("the quota is wanted halfway", Driver.loggedInAs(Estate.SMALL_TENANT), Estate.SMALL_TENANT, 2);
         }
         analyst.rows("RESET spark.tollgate.maxWaitSeconds");
     }
@@ -73,9 +78,13 @@ record Stages(Trial trial, Analyst analyst) {
 
     private void homeIsFull() throws Exception {
         String other = trial.estate.hold(OTHER_TENANT, Lake.HOME, Estate.CORES);
+        String label = "its last stage has no room";
+        String error = analyst.send(label, COUNT).join().error();
+        trial.checks.that(error.contains("did not admit the query"), "it was not refused: " + error);
+        trial.checks.that(trial.estate.bill(label).admissions.isEmpty(), "it was refused halfway");
         CompletableFuture<Analyst.Reply> running = keptFromItsLastStage("the driver's site is full");
         trial.estate.tollgate("cancel", other);
-        check(running.join(), COUNT);
+        check(running.join(), WITHOUT_ROOM);
     }
 
     private void brieflyDownBetweenStages(String label, Callable<AutoCloseable> outage) throws Exception {
@@ -85,7 +94,7 @@ record Stages(Trial trial, Analyst analyst) {
             TimeUnit.SECONDS.sleep(BRIEF_OUTAGE_S);
         }
         trial.estate.tollgate("cancel", other);
-        List<String> causes = check(running.join(), COUNT).causes();
+        List<String> causes = check(running.join(), WITHOUT_ROOM).causes();
         trial.checks.that(causes.equals(List.of("completed", "completed")), "its stages were released as " + causes);
     }
 
@@ -114,8 +123,9 @@ record Stages(Trial trial, Analyst analyst) {
 
     private CompletableFuture<Analyst.Reply> keptFromItsLastStage(String label) throws Exception {
         trial.estate.bill("");
-        CompletableFuture<Analyst.Reply> running = analyst.send(label, COUNT);
-        Processes.await("its last stage to be rejected", () -> rejections(label) > 0 || running.isDone());
+        CompletableFuture<Analyst.Reply> running = analyst.send(label, WITHOUT_ROOM);
+        // It first tries to take over its first stage's room, and then waits.
+        Processes.await("its last stage to be rejected", () -> rejections(label) > 1 || running.isDone());
         trial.checks.that(new Bill(trial.estate.events(), label).admissions.size() == 1, "it had not begun");
         return running;
     }
@@ -148,30 +158,29 @@ record Stages(Trial trial, Analyst analyst) {
         trial.checks.that(capped.usd() <= maxUsd + 1e-9, "it was billed more than maxUsd");
     }
 
-    /** The tenant's other query waits for the first stage's cores, and then keeps the last stage out. */
-    private void quotaIsTakenHalfway() throws Exception {
-        String label = "the quota is taken halfway";
+    /** While the first stage runs, a far more valuable query comes for all the cores that the last could have. */
+    private void keepsItsRoom(String label, String login, String tenant, int cores) throws Exception {
         String sql = "SELECT sum(checksum % 100)" + AT_SIN;
         CompletableFuture<Analyst.Reply> running;
         CompletableFuture<String> other;
         try (Hold hold = Hold.under(trial.lake.root().resolve("readings/origin=sin"))) {
-            running = analyst.send(label, Driver.loggedInAs(Estate.SMALL_TENANT) + sql);
+            running = analyst.send(label, login + sql);
             hold.awaitTask(running);
-            other = CompletableFuture.supplyAsync(
-                    () -> Failable.get(() -> trial.estate.hold(Estate.SMALL_TENANT, Lake.HOME, 2)));
-            Processes.await("the other query to wait", trial.estate::hasWaiting);
+            other = trial.estate.awaitTurn(tenant, Lake.HOME, cores);
+            trial.checks.that(!other.isDone(), "no core was held for its last stage");
         }
-        other.join();
-        Processes.await("its rejection", () -> rejections(label) > 0 || running.isDone());
-        trial.checks.that(!running.isDone(), "it did not wait for the quota");
+        Processes.await("its end", () -> rejections(label) > 0 || running.isDone());
+        trial.checks.that(rejections(label) == 0, "its last stage had to wait");
         trial.estate.tollgate("cancel", other.join());
         checkResult(running.join(), sql);
     }
 
+    /** Of its last stage. */
     private long rejections(String label) throws Exception {
         return trial.estate.events().stream()
                 .filter(event -> event.get("type").asText().equals("reject")
-                        && event.at("/query/labels/job").asText().equals(label))
+                        && event.at("/query/labels/job").asText().equals(label)
+                        && event.at("/query/inputs/0/name").asText().startsWith("final steps"))
                 .count();
     }
 

@@ -215,12 +215,16 @@ public final class PlacedExec extends Leaf<PlacedExec.Inner> {
         }
         if (step instanceof InMemoryTableScanExec cached) {
             fixFiles(cached.relation().cachedPlan());
-        } else if (step instanceof FileSourceScanExec scan
-                && !scan.relation().location().getClass().getName().equals(DELTA_SNAPSHOT)) {
+        } else if (step instanceof FileSourceScanExec scan && !listsByQuery(step)) {
             scan.selectedPartitions();
         }
         Scala.list(step.subqueries()).forEach(PlacedExec::fixFiles);
         Plans.children(step).forEach(PlacedExec::fixFiles);
+    }
+
+    static boolean listsByQuery(SparkPlan step) {
+        return step instanceof FileSourceScanExec scan
+                && scan.relation().location().getClass().getName().equals(DELTA_SNAPSHOT);
     }
 
     public Statement statement() {

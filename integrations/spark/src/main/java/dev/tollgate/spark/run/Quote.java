@@ -36,7 +36,10 @@ public final class Quote {
                 .toList());
         while (true) {
             Demand first = sizes.get(0).narrow();
-            Decision answer = admission.quote(first.request());
+            Request request = first.request()
+                    .withRoom(sizes.get(0).request(first, true).room())
+                    .anywhere(statement.application.settings.home());
+            Decision answer = admission.quote(request);
             if (answer instanceof Decision.Admission yes) {
                 return new Verdict(
                         "admit",
@@ -53,7 +56,7 @@ public final class Quote {
                         "It would wait up to " + caller.terms().maxWaitS() + " s. " + no.message() + " (" + no.reason()
                                 + ")");
             }
-            if (!Admission.isTooLarge(no) || !sizes.get(0).halve(first)) {
+            if (!Admission.isTooLarge(no) || !(sizes.get(0).dropRoom(request) || sizes.get(0).halve(first))) {
                 throw admission.quotedRefusal(no);
             }
         }
@@ -61,6 +64,7 @@ public final class Quote {
 
     private static String parts(Demand stage, Decision.Admission yes) {
         return yes.placement().parts().stream()
+                .filter(part -> part.input() < stage.inputs.size())
                 .map(part -> stage.inputs.get(part.input()).name().replaceFirst("#\\d+$", "") + " at " + part.site()
                         + (part.route().size() > 1 ? " along " + String.join(">", part.route()) : ""))
                 .distinct()

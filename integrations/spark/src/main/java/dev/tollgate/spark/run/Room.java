@@ -32,6 +32,7 @@ final class Room {
     private final Admission admission;
     private @Nullable Stage stage;
     private @Nullable Lease cores;
+    private double coresPlannedS;
 
     /** Over the stages that have run. */
     private double plannedS;
@@ -87,6 +88,7 @@ final class Room {
             }
             BooleanSupplier before = empty(true, false);
             cores = new Lease(answer);
+            coresPlannedS = durationS;
             await(before);
         }
         return cores;
@@ -147,8 +149,9 @@ final class Room {
         Double overrun = last ? overrun() : null;
         stage = null;
         cores = null;
-        // Kept cores have no time of their own to report.
-        BooleanSupplier releaseKept = () -> kept == null || kept.release(completed && !last, () -> null);
+        // The stages that ran on the kept cores have reported what they used.
+        Actual report = new Actual(0.0, 0.0, null, overrun == null ? null : Double.valueOf(coresPlannedS * overrun));
+        BooleanSupplier releaseKept = () -> kept == null || kept.release(completed, () -> report);
         return ran == null ? releaseKept : () -> ran.release(completed, overrun, releaseKept);
     }
 

@@ -185,10 +185,13 @@ public final class Statement implements AutoCloseable {
         Residency constants = values.stream().reduce(Residency.ANYWHERE, Residency::and);
         var shared = session.sessionState().conf().exchangeReuseEnabled() ? byExchange : null;
         Cutter cutter = new Cutter(application.settings.folders(), constants, this::load, shared);
+        if (Plans.nodes(plan).anyMatch(Statement::mayRunAnother)) {
+            room.release(); // A subquery's, which the other statement might wait for.
+        }
         List<Fragment> fragments = cut.apply(cutter, plan);
         Fragment last = fragments.get(fragments.size() - 1);
         check.accept(last.output());
-        Plans.nodes(plan).forEach(this::makeDeferredRows);
+        Plans.nodes(plan).forEach(Statement::makeDeferredRows);
         collected = sequel == Sequel.NOTHING ? last : null;
         expect(sequel, fragments);
         new QueryRun(this, fragments).execute(sequel != Sequel.NOTHING);
@@ -256,19 +259,23 @@ public final class Statement implements AutoCloseable {
         }
     }
 
-    /** An RDD may come from another DataFrame, whose query runs when its lineage is first asked for. That may need this one's room. */
-    private void makeDeferredRows(SparkPlan step) {
+    private static boolean mayRunAnother(SparkPlan step) {
+        return step instanceof RDDScanExec
+                || step instanceof ExternalRDDScanExec
+                || step instanceof InMemoryTableScanExec
+                || PlacedExec.listsByQuery(step);
+    }
+
+    /** An RDD may come from another DataFrame, whose query runs when its lineage is first asked for. */
+    private static void makeDeferredRows(SparkPlan step) {
         if (step instanceof RDDScanExec scan) {
-            room.release();
             Lineage.of(scan.rdd());
         } else if (step instanceof ExternalRDDScanExec<?> scan) {
-            room.release();
             Lineage.of(scan.rdd());
         }
     }
 
     private Residency load(InMemoryTableScanExec cached) {
-        room.release(); // The statement that fills the cache may need it.
         Residency rows =
                 cached.relation().cachedPlan() instanceof PlacedExec placed ? placed.runForCache() : Residency.ANYWHERE;
         if (cached.relation().cacheBuilder().storageLevel().replication() > 1
