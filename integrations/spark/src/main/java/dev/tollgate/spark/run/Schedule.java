@@ -88,8 +88,8 @@ final class Schedule {
 
     /** Tollgate has admitted it, so more like it are to be expected. */
     synchronized void admitted(Entry entry) {
-        newestFirst.addFirst(
-                new Arrival(entry.arrivedS, entry.dueS - entry.arrivedS, entry.valuePerS, entry.left.get()));
+        Map<String, Double> slotS = entry.left.get();
+        newestFirst.addFirst(new Arrival(entry.arrivedS, entry.dueS - entry.arrivedS, valuePerS(entry, slotS), slotS));
         if (newestFirst.size() > MOST_ARRIVALS) {
             newestFirst.removeLast();
         }
