@@ -37,7 +37,7 @@ record Deadlines(Trial trial, Analyst analyst) {
     /** Its rows are fetched by a stage of their own, while a far more valuable query waits for all of the driver's site. */
     private void laterStagesRunInItsRoom() throws Exception {
         String label = "another query waits for its room";
-        String sql = "SELECT count(DISTINCT checksum)" + AT_SIN;
+        String sql = "SELECT count(DISTINCT checksum - shipment_id)" + AT_SIN;
         CompletableFuture<Analyst.Reply> running;
         CompletableFuture<String> other;
         try (Hold hold = Hold.under(trial.lake.root().resolve("readings/origin=sin"))) {

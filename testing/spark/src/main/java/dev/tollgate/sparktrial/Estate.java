@@ -35,6 +35,8 @@ final class Estate {
     /** For trials that catch transfers halfway, or check each link against its reserved rate. */
     static final Map<String, ?> NO_SPARE = Map.of("spare_up_to", 0);
 
+    private static final int HELD_S = 600;
+
     private final Processes processes;
     private final List<Lake.Folder> tables;
     private final Path dir;
@@ -209,12 +211,22 @@ final class Estate {
 
     /** Reserves cores for that tenant, and returns the query's ID. */
     String hold(String tenant, String site, int cores) throws Exception {
+        return hold(tenant, site, Map.of("sites", List.of(site), "gb", 0, "cores", cores));
+    }
+
+    /** Reserves that rate on the link from that site to the driver's. */
+    String holdLinkHome(String site, double gbps) throws Exception {
+        List<String> ends = List.of(site, Lake.HOME);
+        return hold("other", Lake.HOME, Map.of("sites", List.of(site), "gb", gbps * HELD_S / 8, "cores", 0, "allowed_sites", ends));
+    }
+
+    private String hold(String tenant, String site, Map<String, ?> input) throws Exception {
         String id = "other-" + UUID.randomUUID() + "@" + Lake.HOME;
         Map<String, ?> query = Map.of(
                 "tenant",
                 tenant,
                 "duration_s",
-                600,
+                HELD_S,
                 "lease_s",
                 600,
                 "max_wait_s",
@@ -224,7 +236,7 @@ final class Estate {
                 "compute_sites",
                 List.of(site),
                 "inputs",
-                List.of(Map.of("sites", List.of(site), "gb", 0, "cores", cores)));
+                List.of(input));
         HttpRequest request = HttpRequest.newBuilder(
                         URI.create(url("agent", Lake.HOME) + "/v1/queries/" + id + "?timeout_s=60"))
                 .PUT(HttpRequest.BodyPublishers.ofString(Processes.JSON.writeValueAsString(query)))

@@ -34,6 +34,7 @@ record Stages(Trial trial, Analyst analyst) {
         }
         finishes("a tenant that may hold two cores", Driver.loggedInAs(Estate.SMALL_TENANT) + branches(3));
         coresOrLinks();
+        linksAreNearlyFull();
         homeIsFull();
         keepsItsRoom("the driver's site is wanted halfway", "", OTHER_TENANT, Estate.CORES);
         overBudgetBeforeItBegins();
@@ -70,10 +71,24 @@ record Stages(Trial trial, Analyst analyst) {
             long kbps =
                     admission.at("/decision/placement/reserved/kbps/iad>fra").asLong();
             trial.checks.that(
-                    admission.at("/decision/placement/reserved/millicores").isEmpty()
+                    admission.at("/decision/placement/reserved/millicores").toString().equals("{\"fra\":1000}")
                             || kbps * 125 * admission.at("/query/duration_s").asDouble() < 100_000,
-                    "a stage held both cores and the link for its rows");
+                    "a stage held both the link for its rows, and other cores than the one for the last stage");
         }
+    }
+
+    /** What is left of the links into fra is too little for its rows' usual rate. It keeps its core there, and fetches slowly. */
+    private void linksAreNearlyFull() throws Exception {
+        String label = "the links are nearly full";
+        List<String> others = List.of(trial.estate.holdLinkHome("sin", 99.994), trial.estate.holdLinkHome("iad", 99.994));
+        Bill bill = finishes(label, "SELECT count(DISTINCT checksum - shipment_id)" + AT_SIN);
+        others.forEach(other -> trial.estate.tollgate("cancel", other));
+        bill.placements().forEach(line -> System.out.println("   placed  " + line));
+        List<Boolean> replaces = bill.admissions.stream()
+                .map(admission -> admission.at("/query/replaces").isTextual())
+                .toList();
+        // The scan, its room alone, the fetch beside that, and the last stage.
+        trial.checks.that(replaces.equals(List.of(false, true, false, true)), "its stages replaced so: " + replaces);
     }
 
     private void homeIsFull() throws Exception {

@@ -42,9 +42,8 @@ final class Takeover {
         if (own != null || !covered) {
             return own;
         }
-        return demand.crossesSites()
-                ? beside(demand, request, held)
-                : replacing(demand, request.withoutCores(held.keySet(), 1).withRoom(held));
+        Stage within = replacing(demand, request.withoutCores(held.keySet(), 1).withRoom(held));
+        return within == null && demand.crossesSites() ? beside(demand, request, held) : within;
     }
 
     private @Nullable Stage replacing(Demand demand, Request request) {
@@ -57,7 +56,7 @@ final class Takeover {
         return stage;
     }
 
-    /** A replacement that adds a link pays the price of its cores again, so the transfers are a query of their own. */
+    /** A replacement that adds a link pays the price of its cores again. A query for the transfers alone does not. */
     private @Nullable Stage beside(Demand demand, Request request, Map<String, Double> held) {
         Request transfers = request.withoutCores(held.keySet(), STRETCH);
         Lease cores = room.keep(held, transfers.durationS());
