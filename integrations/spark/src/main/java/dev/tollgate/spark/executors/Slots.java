@@ -58,6 +58,7 @@ public final class Slots implements AutoCloseable {
     private long usedMs;
     private volatile boolean full;
     private volatile boolean chore;
+    private volatile IntSupplier siteLimit = () -> Integer.MAX_VALUE;
     private volatile boolean lapsed;
     private volatile boolean repeatable;
     private long fittedNanos = System.nanoTime();
@@ -81,12 +82,19 @@ public final class Slots implements AutoCloseable {
         return slots;
     }
 
+    /** Unless its cores are reserved in full, it starts no task while the whole application runs that many at its site. */
+    public Slots within(IntSupplier tasks) {
+        siteLimit = tasks;
+        return this;
+    }
+
     /** The tasks at that site whose cores are reserved in full. */
     public static int inFullUseAt(String site) {
-        return OPEN.values().stream()
-                .filter(slots -> slots.urgency == null && !slots.chore && slots.site.name().equals(site))
-                .mapToInt(Slots::inUse)
-                .sum();
+        return at(site).filter(slots -> slots.urgency == null).mapToInt(Slots::inUse).sum();
+    }
+
+    private static Stream<Slots> at(String site) {
+        return OPEN.values().stream().filter(slots -> !slots.chore && slots.site.name().equals(site));
     }
 
     /** For the short jobs that no query covers, which read footers and delete scratch files. */
@@ -173,8 +181,12 @@ public final class Slots implements AutoCloseable {
     }
 
     boolean hasFree() {
-        full = freeInPool() <= 0 || (inUse() >= count.getAsInt() && inUse() >= withLenders());
+        full = freeInPool() <= 0 || isSiteFull() || (inUse() >= count.getAsInt() && inUse() >= withLenders());
         return !full && !lapsed && isLeased();
+    }
+
+    private boolean isSiteFull() {
+        return urgency != null && at(site.name()).mapToInt(Slots::inUse).sum() >= siteLimit.getAsInt();
     }
 
     /** These, and the others that they share with. Tasks that cannot be killed neither borrow nor lend. */
@@ -184,10 +196,9 @@ public final class Slots implements AutoCloseable {
                 ? Stream.of(this)
                 : Stream.concat(
                         Stream.of(this),
-                        OPEN.values().stream()
+                        at(site.name())
                                 .filter(other -> !other.id.equals(id)
                                         && other.repeatable
-                                        && other.site.name().equals(site.name())
                                         && own.sharesWith(other.urgency)));
     }
 
@@ -224,9 +235,9 @@ public final class Slots implements AutoCloseable {
         return lapsed;
     }
 
-    /** Whether any in its pool were, at the last offer. */
+    /** Whether any that could use one of these were, at the last offer. */
     boolean wereFull() {
-        return pool().anyMatch(slots -> slots.full);
+        return full || at(site.name()).anyMatch(slots -> slots.full && slots.urgency != null);
     }
 
     synchronized void take(TaskInfo task, BooleanSupplier scheduled) {

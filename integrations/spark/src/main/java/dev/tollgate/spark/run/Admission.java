@@ -272,8 +272,9 @@ final class Admission {
     @Nullable
     Reservation tryWide(Request wide, Request narrow, @Nullable Reservation held) {
         var wideQuote = quote(wide, held);
-        var narrowQuote = quote(narrow, held);
+        var narrowQuote = quote(narrow.withRoom(Map.of()), held);
         return BlockingClient.await(wideQuote) instanceof Decision.Admission more
+                        && (more.placement().floor() == 0 || more.placement().reserved().millicores().keySet().containsAll(narrow.room().keySet()))
                         && (preemptible || more.placement().floor() > 0)
                         && BlockingClient.await(narrowQuote) instanceof Decision.Admission fewer
                         && more.placement().usd() <= fewer.placement().usd() * Spending.SAME_BILL
@@ -335,7 +336,7 @@ final class Admission {
         if (answer.record().decision() instanceof Decision.Admission yes) {
             begun = true;
             lastAdmitted = query;
-            application.turnover.admitted(yes.placement().reserved().millicores().keySet(), System.nanoTime());
+            application.admitted(answer);
             spending.admitted(yes.placement().usd());
             LOG.info(
                     "{} runs with {} for ${}",

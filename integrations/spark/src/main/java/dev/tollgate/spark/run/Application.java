@@ -2,7 +2,9 @@ package dev.tollgate.spark.run;
 
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientOptions;
+import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
@@ -50,6 +52,7 @@ public final class Application extends SparkListener {
     /** An outage may begin just after a probe, so the next one has that much less patience. */
     static final Duration BETWEEN_PROBES = Duration.ofMillis(500);
 
+    private static final Duration HEADROOM_AGE = Duration.ofSeconds(1);
     private static final Duration TOPOLOGY_AGE = Duration.ofMinutes(1);
 
     final SparkContext context;
@@ -59,11 +62,13 @@ public final class Application extends SparkListener {
     final ScratchOwner scratchOwner;
     final Sizes sizes;
     final SiteSpeeds speeds;
+    final Headroom headroom;
     final ColumnShares columnShares;
     final AtomicInteger runningQueries = new AtomicInteger();
     final Schedule schedule = new Schedule();
     final Turnover turnover = new Turnover(Admission.LOCAL_WAIT);
 
+    private final Set<Reservation> reservations = ConcurrentHashMap.newKeySet();
     private final Map<Runnable, CompletableFuture<?>> releases = new ConcurrentHashMap<>();
     private final Map<String, Queue<String>> dueForDeletion = new ConcurrentHashMap<>();
     private final ScheduledExecutorService scratchKeeper;
@@ -93,6 +98,8 @@ public final class Application extends SparkListener {
         columnShares = new ColumnShares(context.hadoopConfiguration());
         sizes = new Sizes(settings.shadow() ? null : scratch.resolve("learned-sizes"));
         speeds = new SiteSpeeds(sizes);
+        headroom = new Headroom(
+() -> client.request("GET", "/v1/capacity?kind=site", null, CapacityView.class), this::reservedMillicores, HEADROOM_AGE);
         executors = new Executors(context, settings);
         scratchOwner = ScratchOwner.of(context.conf());
         scratchKeeper = scratchOwner.keepFresh(scratch.toString(), ScratchOwner.FRESH_EVERY);
@@ -105,6 +112,19 @@ public final class Application extends SparkListener {
 
     public static Application of(SparkContext context) {
         return RUNNING.computeIfAbsent(context, Application::new);
+    }
+
+    void admitted(Reservation reservation) {
+        reservations.removeIf(earlier -> !earlier.mayRun());
+        reservations.add(reservation);
+        turnover.admitted(reservation.placement().reserved().millicores().keySet(), System.nanoTime());
+    }
+
+    private Map<String, Long> reservedMillicores() {
+        return reservations.stream()
+                .filter(Reservation::mayRun)
+                .flatMap(held -> held.placement().reserved().millicores().entrySet().stream())
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Long::sum));
     }
 
     /** The scratch folders at that site whose statements have ended. */

@@ -56,7 +56,7 @@ public final class HomeLease {
                 application.settings.site(home),
                 admission.urgency(),
                 () -> Math.min(cores, lease.coresAt(home)),
-                lease::timeLeft);
+                lease::timeLeft).within(() -> application.headroom.coresAt(home));
         Threads.start(this::watch);
     }
 

@@ -9,7 +9,9 @@ import dev.tollgate.spark.plan.Fragment;
 import dev.tollgate.spark.relay.RelayFault;
 import dev.tollgate.spark.settings.Settings;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.commons.lang3.exception.ExceptionUtils;
@@ -128,8 +130,11 @@ final class QueryRun {
         if (choice == null) {
             return null;
         }
-        Reservation answer =
-                admission.tryWide(request(choice.wide()).atItsData(), request(choice.narrow()), room.reservation());
+        // It may fill a site, so there its own cores are its room. The quote shows whether they are where they were expected.
+        Request wide = request(choice.wide()).atItsData();
+        Map<String, Double> elsewhere = new HashMap<>(wide.room());
+        elsewhere.entrySet().removeIf(site -> site.getValue() <= choice.wide().coresBySite().getOrDefault(site.getKey(), 0.0));
+        Reservation answer = admission.tryWide(wide.withRoom(elsewhere), request(choice.narrow()), room.reservation());
         return answer == null ? null : begin(choice.wide(), answer);
     }
 

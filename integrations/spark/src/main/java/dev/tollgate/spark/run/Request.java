@@ -5,6 +5,7 @@ import dev.tollgate.model.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * The part of a query that says what it needs.
  *
  * @param local the places of the inputs that had better be read where they are
- * @param room by site, the cores that it holds beside those of its inputs
+ * @param room by site, the least cores that it holds, wherever its inputs are placed
  * @param finishWithinS null for a full reservation
  */
 record Request(
@@ -59,12 +60,26 @@ record Request(
     /** The room comes last, so that the other inputs keep their places. */
     List<Input> inputsAndRoom() {
         List<Input> all = new ArrayList<>(inputs);
-        new TreeMap<>(room).forEach((site, cores) -> {
-            if (all.size() < Query.MAX_INPUTS) {
+        new TreeMap<>(room).forEach((site, least) -> {
+            double cores = least - coresBoundTo(site);
+            if (cores > 0 && all.size() < Query.MAX_INPUTS) {
                 all.add(new Input("room#" + all.size(), List.of(site), 0, cores, 0, false, null, List.of(site)));
             }
         });
         return all;
+    }
+
+    /** Those of the inputs that can be placed nowhere else. */
+    private double coresBoundTo(String site) {
+        List<Input> bound = inputs.stream()
+                .filter(input -> List.of(site).equals(input.allowedSites()))
+                .toList();
+        return inputs.stream()
+                .filter(input -> bound.contains(input)
+                        || (input.group() != null
+                                && bound.stream().anyMatch(other -> Objects.equals(other.group(), input.group()))))
+                .mapToDouble(Input::cores)
+                .sum();
     }
 
     private static Input unmoved(Input input) {

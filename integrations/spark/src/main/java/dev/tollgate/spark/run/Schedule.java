@@ -121,7 +121,7 @@ final class Schedule {
         double freeSlots = slots - takenByBetter(site, entry, nowS);
         // With nothing in its way it may try, since only a run can correct an estimate that is too high.
         boolean late = (aheadS > 0 || (allS > 0 && freeSlots < slots))
-                && weightedS + entry.aloneS * slots > freeSlots * (entry.dueS - nowS);
+                && weightedS + Math.max(ownS, entry.aloneS * slots) > freeSlots * (entry.dueS - nowS);
         return late || delaysAnother ? new Obstacle(site, aheadS, !late) : null;
     }
 

@@ -171,7 +171,8 @@ final class Stage {
         slots.computeIfAbsent(
                 site,
                 name -> Slots.repeatable(
-                        settings.site(site), statement.admission.urgency(), () -> cores.coresAt(site), this::timeLeft));
+                        settings.site(site), statement.admission.urgency(), () -> cores.coresAt(site), this::timeLeft)
+.within(() -> application.headroom.coresAt(site)));
     }
 
     private Duration timeLeft() {

@@ -146,8 +146,6 @@ final class StageSizes {
         if (holdsRoom && !statement.admission.preemptible) {
             room.putAll(deadline == null ? forecast.laterMeans() : forecast.laterPeaks());
             statement.sitesNeededLater().forEach(site -> room.putIfAbsent(site, 1.0));
-            room.replaceAll((site, cores) -> cores - stage.coresBySite().getOrDefault(site, 0.0));
-            room.values().removeIf(cores -> cores <= 0);
             room.keySet().retainAll(stage.estimates.limits.sites());
         }
         Request full = stage.request().withRoom(room);

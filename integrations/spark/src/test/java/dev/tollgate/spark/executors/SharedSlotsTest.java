@@ -57,6 +57,17 @@ class SharedSlotsTest {
     }
 
     @Test
+    void smallFloorsTogetherKeepToWhatOthersHaveNotReserved() {
+        int started = 0;
+        for (String tenant : List.of("ann", "ann", "bob", "bob")) {
+            started += fill(open(due(tenant, 60), 1).within(() -> 2));
+        }
+
+        assertThat(started).isEqualTo(2);
+        assertThat(fill(open(null, 1).within(() -> 2))).isEqualTo(1);
+    }
+
+    @Test
     void oneThatIsLateBorrowsNothing() {
         open(due("ann", 120), 2);
 
