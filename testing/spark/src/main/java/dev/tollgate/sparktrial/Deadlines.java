@@ -55,7 +55,7 @@ record Deadlines(Trial trial, Analyst analyst) {
 
     /** Each needs 8 s of sin's slots, so 36 cannot all end within 12 s. */
     private void refusedAtOnce() throws Exception {
-        String sql = "SELECT count(reflect('java.lang.Thread', 'sleep', %dL)) FROM (SELECT * " + AT_SIN
+        String sql = "SELECT count(slept) FROM (SELECT reflect('java.lang.Thread', 'sleep', %dL) AS slept" + AT_SIN
                 + " AND shipment_id %% 2000 = 0)";
         String rows = trial.reference.rows(sql.formatted(0)).get(0);
         String slow = sql.formatted(8000 / Long.parseLong(rows));
@@ -67,7 +67,7 @@ record Deadlines(Trial trial, Analyst analyst) {
         int refused = 0;
         for (CompletableFuture<Analyst.Reply> one : all) {
             Analyst.Reply reply = one.join();
-            if (reply.error().contains("It cannot end within")) {
+            if (reply.error().contains("Allow it more time")) {
                 refused++;
                 trial.checks.that(trial.estate.bill(reply.label()).admissions.isEmpty(), "a refused one had begun");
             }

@@ -195,7 +195,7 @@ final class Admission {
         double waitS = waitS(rejections);
         Request near = request.atItsData();
         Request anywhere = request.anywhere(application.settings.home());
-        if (rejections > 0 || near.equals(anywhere)) {
+        if ((rejections > 0 && deadline == null) || near.equals(anywhere)) {
             return submit(anywhere, waitS, null);
         }
         Double withinS = request.finishWithinS();
@@ -372,7 +372,8 @@ final class Admission {
     }
 
     private String refused(Decision.Rejection no) {
-        return "Tollgate did not admit " + (begun ? "the rest of " : "") + "the query. " + no.message() + " ("
+        String late = deadline != null && no.retryable() ? deadline.cannotBeMet() + " " : "";
+        return "Tollgate did not admit " + (begun ? "the rest of " : "") + "the query. " + late + no.message() + " ("
                 + no.reason();
     }
 

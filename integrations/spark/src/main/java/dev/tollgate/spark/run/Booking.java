@@ -2,7 +2,6 @@ package dev.tollgate.spark.run;
 
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.executors.Slots;
-import dev.tollgate.spark.settings.Settings;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -77,8 +76,7 @@ final class Booking {
     }
 
     private static PlacementException refusal(Deadline deadline, String why) {
-        return new PlacementException("Tollgate did not admit the query. It cannot end within " + Settings.PREFIX
-                + "finishWithinSeconds, which is " + deadline.seconds() + ". " + why
+        return new PlacementException("Tollgate did not admit the query. " + deadline.cannotBeMet() + " " + why
                 + " Allow it more time, or try again later.");
     }
 }

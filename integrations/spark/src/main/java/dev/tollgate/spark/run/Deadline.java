@@ -21,6 +21,10 @@ record Deadline(double seconds, long startNanos) {
         return Math.max(durationS, leftS(nowNanos) * shareOfWork);
     }
 
+    String cannotBeMet() {
+        return "It cannot end within " + Settings.PREFIX + "finishWithinSeconds, which is " + seconds + ".";
+    }
+
     PlacementException missed(Throwable cause) {
         return new PlacementException(
                 "The query was stopped, since other work left it too little room to end within " + Settings.PREFIX
