@@ -217,7 +217,10 @@ final class Estate {
     /** Reserves that rate on the link from that site to the driver's. */
     String holdLinkHome(String site, double gbps) throws Exception {
         List<String> ends = List.of(site, Lake.HOME);
-        return hold("other", Lake.HOME, Map.of("sites", List.of(site), "gb", gbps * HELD_S / 8, "cores", 0, "allowed_sites", ends));
+        return hold(
+                "other",
+                Lake.HOME,
+                Map.of("sites", List.of(site), "gb", gbps * HELD_S / 8, "cores", 0, "allowed_sites", ends));
     }
 
     private String hold(String tenant, String site, Map<String, ?> input) throws Exception {
@@ -253,7 +256,8 @@ final class Estate {
 
     /** As {@link #hold}, but it returns once the query is waiting, or has its cores. */
     CompletableFuture<String> awaitTurn(String tenant, String site, int cores) throws Exception {
-        CompletableFuture<String> id = CompletableFuture.supplyAsync(() -> Failable.get(() -> hold(tenant, site, cores)));
+        CompletableFuture<String> id =
+                CompletableFuture.supplyAsync(() -> Failable.get(() -> hold(tenant, site, cores)));
         Processes.await("the other query to wait", () -> hasWaiting() || id.isDone());
         return id;
     }

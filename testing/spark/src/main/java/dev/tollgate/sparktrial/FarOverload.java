@@ -25,7 +25,8 @@ final class FarOverload {
     private record Sent(Kind kind, String query, Path folder, CompletableFuture<Analyst.Reply> reply) {}
 
     private final FarTrial trial;
-    private final OverloadMix mix = OverloadMix.valueOf(FarTrial.option("MIX", "steady").toUpperCase(Locale.ROOT));
+    private final OverloadMix mix =
+            OverloadMix.valueOf(FarTrial.option("MIX", "steady").toUpperCase(Locale.ROOT));
     private final List<Sent> all = new ArrayList<>();
 
     FarOverload(FarTrial trial) {
@@ -70,7 +71,9 @@ final class FarOverload {
         Analyst analyst = trial.arms.get(arm);
         boolean withDeadlines = arm.equals(WITH_DEADLINES);
         for (Kind kind : Kind.values()) {
-            send(analyst, kind, mix.draw(kind, new Random(0)), withDeadlines).reply().join();
+            send(analyst, kind, mix.draw(kind, new Random(0)), withDeadlines)
+                    .reply()
+                    .join();
         }
         long before = trial.network.carried();
         long startNanos = System.nanoTime();
@@ -89,7 +92,8 @@ final class FarOverload {
             value += kind.value * counts.get("on time");
             onTime += counts.get("on time");
             admitted += own.size() - counts.getOrDefault("refused", 0);
-            System.out.printf("%-9s %-10s %3d of %3d on time %s%n", arm, kind, counts.remove("on time"), own.size(), counts);
+            System.out.printf(
+                    "%-9s %-10s %3d of %3d on time %s%n", arm, kind, counts.remove("on time"), own.size(), counts);
         }
         System.out.printf(
                 "%-9s value on time %d, %.0f%% of the admitted on time, %.0f MB%n",

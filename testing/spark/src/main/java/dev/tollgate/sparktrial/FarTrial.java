@@ -66,7 +66,8 @@ final class FarTrial {
                         case "plain" -> plain;
                         case "Tollgate", FarOverload.WITH_DEADLINES -> placed;
                         default ->
-                            throw new IllegalArgumentException("ARMS may name plain, Tollgate and deadlines, but not " + name);
+                            throw new IllegalArgumentException(
+                                    "ARMS may name plain, Tollgate and deadlines, but not " + name);
                     });
         }
         plain.awaitExecutors();

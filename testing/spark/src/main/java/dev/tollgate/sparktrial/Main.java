@@ -134,7 +134,15 @@ public final class Main {
                 new FarStatements(new FarTrial(processes, checks, SCALE, Map.of())).run(FarStatements.SIX, true);
             case "near" ->
                 new FarStatements(new FarTrial(processes, checks, SCALE, Map.of())).run(FarStatements.ALL, false);
-            case "far-overload" -> new FarOverload(new FarTrial(processes, checks, SCALE, Map.of(), FarOverload.tuned(processes), "plain Tollgate deadlines")).run();
+            case "far-overload" ->
+                new FarOverload(new FarTrial(
+                                processes,
+                                checks,
+                                SCALE,
+                                Map.of(),
+                                FarOverload.tuned(processes),
+                                "plain Tollgate deadlines"))
+                        .run();
             case "far-short" -> {
                 Map<String, String> settings = new HashMap<>(Processes.UNTIMED);
                 // At this scale every table would be small, and no join would read through the relays.

@@ -16,8 +16,8 @@ record Stages(Trial trial, Analyst analyst) {
     private static final String COUNT = "SELECT count(*)" + AT_SIN;
 
     /** Its first stage fills its tenant's quota, so it can hold no room for the last. */
-    private static final String WITHOUT_ROOM = Driver.loggedInAs(Estate.SMALL_TENANT)
-            + "SELECT count(*) FROM readings WHERE origin <> 'fra' AND day = 1";
+    private static final String WITHOUT_ROOM =
+            Driver.loggedInAs(Estate.SMALL_TENANT) + "SELECT count(*) FROM readings WHERE origin <> 'fra' AND day = 1";
 
     private static final String OTHER_TENANT = "other";
 
@@ -71,7 +71,10 @@ record Stages(Trial trial, Analyst analyst) {
             long kbps =
                     admission.at("/decision/placement/reserved/kbps/iad>fra").asLong();
             trial.checks.that(
-                    admission.at("/decision/placement/reserved/millicores").toString().equals("{\"fra\":1000}")
+                    admission
+                                    .at("/decision/placement/reserved/millicores")
+                                    .toString()
+                                    .equals("{\"fra\":1000}")
                             || kbps * 125 * admission.at("/query/duration_s").asDouble() < 100_000,
                     "a stage held both the link for its rows, and other cores than the one for the last stage");
         }
@@ -80,7 +83,8 @@ record Stages(Trial trial, Analyst analyst) {
     /** What is left of the links into fra is too little for its rows' usual rate. It keeps its core there, and fetches slowly. */
     private void linksAreNearlyFull() throws Exception {
         String label = "the links are nearly full";
-        List<String> others = List.of(trial.estate.holdLinkHome("sin", 99.994), trial.estate.holdLinkHome("iad", 99.994));
+        List<String> others =
+                List.of(trial.estate.holdLinkHome("sin", 99.994), trial.estate.holdLinkHome("iad", 99.994));
         Bill bill = finishes(label, "SELECT count(DISTINCT checksum - shipment_id)" + AT_SIN);
         others.forEach(other -> trial.estate.tollgate("cancel", other));
         bill.placements().forEach(line -> System.out.println("   placed  " + line));

@@ -90,11 +90,14 @@ public final class Slots implements AutoCloseable {
 
     /** The tasks at that site whose cores are reserved in full. */
     public static int inFullUseAt(String site) {
-        return at(site).filter(slots -> slots.urgency == null).mapToInt(Slots::inUse).sum();
+        return at(site).filter(slots -> slots.urgency == null)
+                .mapToInt(Slots::inUse)
+                .sum();
     }
 
     private static Stream<Slots> at(String site) {
-        return OPEN.values().stream().filter(slots -> !slots.chore && slots.site.name().equals(site));
+        return OPEN.values().stream()
+                .filter(slots -> !slots.chore && slots.site.name().equals(site));
     }
 
     /** For the short jobs that no query covers, which read footers and delete scratch files. */
@@ -197,9 +200,8 @@ public final class Slots implements AutoCloseable {
                 : Stream.concat(
                         Stream.of(this),
                         at(site.name())
-                                .filter(other -> !other.id.equals(id)
-                                        && other.repeatable
-                                        && own.sharesWith(other.urgency)));
+                                .filter(other ->
+                                        !other.id.equals(id) && other.repeatable && own.sharesWith(other.urgency)));
     }
 
     private int freeInPool() {
@@ -210,7 +212,8 @@ public final class Slots implements AutoCloseable {
     private int withLenders() {
         Urgency own = urgency;
         long nowNanos = System.nanoTime();
-        return pool().filter(other -> other.id.equals(id) || (own != null && own.mayBorrowFrom(other.urgency, nowNanos)))
+        return pool().filter(
+                        other -> other.id.equals(id) || (own != null && own.mayBorrowFrom(other.urgency, nowNanos)))
                 .mapToInt(slots -> slots.count.getAsInt())
                 .sum();
     }

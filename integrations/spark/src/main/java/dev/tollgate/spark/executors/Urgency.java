@@ -19,7 +19,8 @@ public record Urgency(@Nullable String tenant, long dueNanos) {
     private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     /** For preemptible work. */
-    public static final Urgency LAST = new Urgency(null, START_NANOS + Duration.ofDays(3650).toNanos());
+    public static final Urgency LAST =
+            new Urgency(null, START_NANOS + Duration.ofDays(3650).toNanos());
 
     /** Spark's FIFO order takes the lowest first. Jobs with no urgency have their cores for certain, so they precede all others. */
     static int priority(@Nullable Urgency urgency, int jobId) {

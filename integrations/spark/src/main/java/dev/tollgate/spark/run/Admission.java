@@ -274,7 +274,12 @@ final class Admission {
         var wideQuote = quote(wide, held);
         var narrowQuote = quote(narrow.withRoom(Map.of()), held);
         return BlockingClient.await(wideQuote) instanceof Decision.Admission more
-                        && (more.placement().floor() == 0 || more.placement().reserved().millicores().keySet().containsAll(narrow.room().keySet()))
+                        && (more.placement().floor() == 0
+                                || more.placement()
+                                        .reserved()
+                                        .millicores()
+                                        .keySet()
+                                        .containsAll(narrow.room().keySet()))
                         && (preemptible || more.placement().floor() > 0)
                         && BlockingClient.await(narrowQuote) instanceof Decision.Admission fewer
                         && more.placement().usd() <= fewer.placement().usd() * Spending.SAME_BILL

@@ -99,7 +99,9 @@ public final class Application extends SparkListener {
         sizes = new Sizes(settings.shadow() ? null : scratch.resolve("learned-sizes"));
         speeds = new SiteSpeeds(sizes);
         headroom = new Headroom(
-() -> client.request("GET", "/v1/capacity?kind=site", null, CapacityView.class), this::reservedMillicores, HEADROOM_AGE);
+                () -> client.request("GET", "/v1/capacity?kind=site", null, CapacityView.class),
+                this::reservedMillicores,
+                HEADROOM_AGE);
         executors = new Executors(context, settings);
         scratchOwner = ScratchOwner.of(context.conf());
         scratchKeeper = scratchOwner.keepFresh(scratch.toString(), ScratchOwner.FRESH_EVERY);

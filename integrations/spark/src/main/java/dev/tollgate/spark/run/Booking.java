@@ -36,7 +36,8 @@ final class Booking {
                 throw refusal(deadline, "Its earlier runs needed more than twice that time of all their sites' cores.");
             }
             Map<String, Integer> slots = application.awaitCores();
-            slots.replaceAll((site, all) -> Math.max(1, Math.min(all, application.headroom.coresAt(site)) - Slots.inFullUseAt(site)));
+            slots.replaceAll((site, all) ->
+                    Math.max(1, Math.min(all, application.headroom.coresAt(site)) - Slots.inFullUseAt(site)));
             Schedule.Obstacle obstacle = application.schedule.offer(own, slots, System.nanoTime() / 1e9);
             if (obstacle != null) {
                 throw refusal(deadline, describe(obstacle));

@@ -114,7 +114,8 @@ final class Demand {
             tasks.merge(run.site(), (double) Math.max(run.cores(), usefulTasks(work)), Double::sum);
         }
         Map<String, Double> cores = new HashMap<>(coresBySite);
-        cores.replaceAll((site, all) -> Math.min(all, estimates.limits.coresBySite().getOrDefault(site, 1)));
+        cores.replaceAll(
+                (site, all) -> Math.min(all, estimates.limits.coresBySite().getOrDefault(site, 1)));
         tasks.replaceAll((site, useful) -> Math.min(useful, slots.getOrDefault(site, 1)));
         return new Forecast.Step(
                 slotS,
@@ -145,7 +146,9 @@ final class Demand {
      */
     double fullSpeedS() {
         double taskS = toRun().stream()
-                .mapToDouble(work -> (estimates.timed ? work.slotS : work.coreS + estimates.of(work).waitS())
+                .mapToDouble(work -> (estimates.timed
+                                ? work.slotS
+                                : work.coreS + estimates.of(work).waitS())
                         / estimates.of(work).cores())
                 .max()
                 .orElse(0);
@@ -219,7 +222,11 @@ final class Demand {
         int first = inputs.size();
         // A floor holds no core for the round trips in which no task runs. Rounded up, it still starts as many tasks.
         double needed = estimates.timed
-                ? run.cores() - 1 + Math.max(LEAST_BUSY, taskS / durationS(taskS, 0, !run.site().equals(home) || crossesSites()))
+                ? run.cores()
+                        - 1
+                        + Math.max(
+                                LEAST_BUSY,
+                                taskS / durationS(taskS, 0, !run.site().equals(home) || crossesSites()))
                 : run.cores();
         coresBySite.merge(run.site(), needed, Double::sum);
         double cores = quoted ? 0 : needed;

@@ -138,7 +138,8 @@ final class Estimates {
     SiteSpeeds.Job jobAt(Work work, String site) {
         double gb = work.staysAtHome() ? work.bytes() / 1e9 + feedsGb(work) : work.inputGb();
         return new SiteSpeeds.Job(
-                work.fragment.shape + readGb(work, site).keySet().stream().sorted().toList(),
+                work.fragment.shape
+                        + readGb(work, site).keySet().stream().sorted().toList(),
                 site,
                 work.inputGb(),
                 LEAST_SLOT_S + gb * DEFAULT_CORE_S_PER_GB + of(work).waitS() + (site.equals(home) ? 0 : roundTripS));

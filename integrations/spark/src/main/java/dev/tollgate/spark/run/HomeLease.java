@@ -53,10 +53,11 @@ public final class HomeLease {
         String home = application.settings.home();
         cores = reservation.placement().paced() ? most : Math.min(most, lease.coresAt(home));
         slots = new Slots(
-                application.settings.site(home),
-                admission.urgency(),
-                () -> Math.min(cores, lease.coresAt(home)),
-                lease::timeLeft).within(() -> application.headroom.coresAt(home));
+                        application.settings.site(home),
+                        admission.urgency(),
+                        () -> Math.min(cores, lease.coresAt(home)),
+                        lease::timeLeft)
+                .within(() -> application.headroom.coresAt(home));
         Threads.start(this::watch);
     }
 

@@ -130,10 +130,13 @@ final class QueryRun {
         if (choice == null) {
             return null;
         }
-        // It may fill a site, so there its own cores are its room. The quote shows whether they are where they were expected.
+        // It may fill a site, so there its own cores are its room. The quote shows whether they are where they were
+        // expected.
         Request wide = request(choice.wide()).atItsData();
         Map<String, Double> elsewhere = new HashMap<>(wide.room());
-        elsewhere.entrySet().removeIf(site -> site.getValue() <= choice.wide().coresBySite().getOrDefault(site.getKey(), 0.0));
+        elsewhere
+                .entrySet()
+                .removeIf(site -> site.getValue() <= choice.wide().coresBySite().getOrDefault(site.getKey(), 0.0));
         Reservation answer = admission.tryWide(wide.withRoom(elsewhere), request(choice.narrow()), room.reservation());
         return answer == null ? null : begin(choice.wide(), answer);
     }

@@ -56,7 +56,8 @@ public final class Quote {
                         "It would wait up to " + caller.terms().maxWaitS() + " s. " + no.message() + " (" + no.reason()
                                 + ")");
             }
-            if (!Admission.isTooLarge(no) || !(sizes.get(0).dropRoom(request) || sizes.get(0).halve(first))) {
+            if (!Admission.isTooLarge(no)
+                    || !(sizes.get(0).dropRoom(request) || sizes.get(0).halve(first))) {
                 throw admission.quotedRefusal(no);
             }
         }

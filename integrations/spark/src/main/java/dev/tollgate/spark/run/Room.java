@@ -130,9 +130,7 @@ final class Room {
      * timed by the clock, since its tasks may have waited for those with earlier deadlines.
      */
     private @Nullable Double overrun() {
-        return admission.deadline == null && !admission.preemptible
-                ? null
-                : plannedS == 0 ? 1 : fullSpeedS / plannedS;
+        return admission.deadline == null && !admission.preemptible ? null : plannedS == 0 ? 1 : fullSpeedS / plannedS;
     }
 
     /** For the jobs of a write, whose query of that planned time has replaced the one that was held. */

@@ -164,15 +164,20 @@ final class Stage {
                 toRun.stream().mapToLong(Work::bytes).sum() / 1e9,
                 toRun.stream().mapToDouble(work -> work.coreS).sum(),
                 traffic.total(),
-                overrun != null ? Double.valueOf(plannedS() * overrun) : placement.paced() ? Double.valueOf(fullSpeedS()) : null);
+                overrun != null
+                        ? Double.valueOf(plannedS() * overrun)
+                        : placement.paced() ? Double.valueOf(fullSpeedS()) : null);
     }
 
     private void openSlots(String site) {
         slots.computeIfAbsent(
                 site,
                 name -> Slots.repeatable(
-                        settings.site(site), statement.admission.urgency(), () -> cores.coresAt(site), this::timeLeft)
-.within(() -> application.headroom.coresAt(site)));
+                                settings.site(site),
+                                statement.admission.urgency(),
+                                () -> cores.coresAt(site),
+                                this::timeLeft)
+                        .within(() -> application.headroom.coresAt(site)));
     }
 
     private Duration timeLeft() {

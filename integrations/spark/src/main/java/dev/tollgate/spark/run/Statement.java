@@ -11,8 +11,8 @@ import dev.tollgate.spark.settings.Caller;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.List;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -180,8 +180,7 @@ public final class Statement implements AutoCloseable {
         return run(withValues(plan, values), cut, values, sequel, check);
     }
 
-    private Result run(
-            SparkPlan plan, Cut cut, List<Residency> values, Sequel sequel, Consumer<Residency> check) {
+    private Result run(SparkPlan plan, Cut cut, List<Residency> values, Sequel sequel, Consumer<Residency> check) {
         Residency constants = values.stream().reduce(Residency.ANYWHERE, Residency::and);
         var shared = session.sessionState().conf().exchangeReuseEnabled() ? byExchange : null;
         Cutter cutter = new Cutter(application.settings.folders(), constants, this::load, shared);

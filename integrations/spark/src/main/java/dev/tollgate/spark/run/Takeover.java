@@ -37,7 +37,8 @@ final class Takeover {
         boolean enough = covered
                 && request.finishWithinS() != null
                 && wanted.entrySet().stream()
-                        .allMatch(site -> Math.ceil(site.getValue()) <= Math.ceil(held.getOrDefault(site.getKey(), 0.0)));
+                        .allMatch(
+                                site -> Math.ceil(site.getValue()) <= Math.ceil(held.getOrDefault(site.getKey(), 0.0)));
         Stage own = enough ? null : replacing(demand, request.atItsData());
         if (own != null || !covered) {
             return own;

@@ -114,7 +114,12 @@ class SharedSlotsTest {
             jobs.add(start(spark, open(due("ann", 600), 1), 1, any -> STARTED.add("later")));
             jobs.add(start(spark, open(due("bob", 300), 1), 1, any -> STARTED.add("sooner")));
             jobs.add(start(spark, open(null, 1), 1, any -> STARTED.add("in full")));
-            while (spark.sparkContext().taskScheduler().rootPool().schedulableQueue().size() <= jobs.size()) {
+            while (spark.sparkContext()
+                            .taskScheduler()
+                            .rootPool()
+                            .schedulableQueue()
+                            .size()
+                    <= jobs.size()) {
                 Thread.sleep(10);
             }
             MAY_END.release();
