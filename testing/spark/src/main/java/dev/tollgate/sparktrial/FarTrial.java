@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.function.FailableRunnable;
 
 /** TPC-H at three far sites. Plain Spark and Spark with Tollgate each have a driver at fra, and an executor at each site. */
@@ -53,7 +54,14 @@ final class FarTrial {
         List<Lake.Folder> folders = tables.folders();
         folders.add(new Lake.Folder("out", out, List.of(Lake.HOME)));
         Estate estate = Estate.far(processes, folders, network);
-        SparkCluster spark = new SparkCluster(processes, network::enter, Namespaces.SUBNET);
+        List<String> readOnly = Lake.readOnly(folders.stream()
+                .filter(folder -> folder.sites().size() > 1)
+                .map(Lake.Folder::path)
+                .toArray(Path[]::new));
+        SparkCluster spark = new SparkCluster(
+                processes,
+                site -> Stream.concat(network.enter(site).stream(), readOnly.stream()).toList(),
+                Namespaces.SUBNET);
         spark.awaitWorkers();
         Map<String, String> ofPlain = new HashMap<>(LocalityFileSystem.settings(folders, unpaid));
         ofPlain.putAll(tuning);

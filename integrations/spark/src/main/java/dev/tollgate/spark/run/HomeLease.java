@@ -68,13 +68,13 @@ public final class HomeLease {
         return reserve(admission, () -> queue(application, admission, cores(application, tasks)), () -> {});
     }
 
-    /** For a write of that much work. It takes over its statement's room, and runs on just that if no more is free at once. */
-    static HomeLease reserve(Application application, Admission admission, Room room, int tasks, double coreS) {
+    /** For a write of that many core-seconds. It takes over its statement's room, and runs on just that if no more is free at once. */
+    static HomeLease reserve(Application application, Admission admission, Room room, int tasks, double workS) {
         return reserve(
                 admission,
                 () -> {
                     int cores = cores(application, tasks);
-                    double durationS = LEAST_WRITE_S + coreS / cores;
+                    double durationS = LEAST_WRITE_S + workS / cores;
                     Reservation answer = takeOver(application.settings.home(), admission, room, cores, durationS);
                     if (answer != null) {
                         return new HomeLease(application, admission, answer, cores, room.reportOfWrite(durationS));
