@@ -15,6 +15,7 @@ record Deadlines(Trial trial, Analyst analyst) {
         waitsBesideItsData();
         movesToEndInTime();
         laterStagesRunInItsRoom();
+        quotaCountsWholeTasks();
         refusedAtOnce();
     }
 
@@ -51,6 +52,15 @@ record Deadlines(Trial trial, Analyst analyst) {
         trial.checks.that(admissions.size() > 2, "its rows had no stage of their own");
         trial.checks.that(
                 admissions.get(admissions.size() - 1).at("/query/replaces").isTextual(), "it gave up its room");
+    }
+
+    private void quotaCountsWholeTasks() throws Exception {
+        String label = "a deadline under a quota";
+        check(send(label, Driver.loggedInAs(Estate.SMALL_TENANT) + SUM, 600).join(), SUM);
+        for (JsonNode admission : trial.estate.bill(label).admissions) {
+            double cores = admission.at("/query/inputs/0/cores").asDouble();
+            trial.checks.that(cores >= 1, "its quota counted " + cores + " cores for a task");
+        }
     }
 
     /** Each needs 8 s of sin's slots, so 36 cannot all end within 12 s. */

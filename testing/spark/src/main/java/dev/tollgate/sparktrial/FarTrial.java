@@ -60,7 +60,8 @@ final class FarTrial {
                 .toArray(Path[]::new));
         SparkCluster spark = new SparkCluster(
                 processes,
-                site -> Stream.concat(network.enter(site).stream(), readOnly.stream()).toList(),
+                site -> Stream.concat(network.enter(site).stream(), readOnly.stream())
+                        .toList(),
                 Namespaces.SUBNET);
         spark.awaitWorkers();
         Map<String, String> ofPlain = new HashMap<>(LocalityFileSystem.settings(folders, unpaid));

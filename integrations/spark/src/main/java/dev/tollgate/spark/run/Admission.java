@@ -97,6 +97,11 @@ final class Admission {
         return caller.terms().value();
     }
 
+    /** Whether a task may run on a query that names only a part of its core. A quota would count just that part. */
+    boolean sharesCores() {
+        return deadline != null && !application.hasCoreQuota(caller.tenant());
+    }
+
     /** Null if its cores are reserved in full. */
     @Nullable
     Urgency urgency() {
@@ -207,7 +212,7 @@ final class Admission {
      * the data could be moved, and a moved scan fills the links that other stages need.
      */
     private Reservation nearFirst(Request near, Request anywhere, double waitS) {
-        double localS = Math.min(LOCAL_WAIT.toSeconds(), waitS / 2);
+        double localS = Math.min(LOCAL_WAIT.toMillis() / 1e3, waitS / 2);
         long startNanos = System.nanoTime();
         Reservation answer = submit(near, localS, null);
         if (!(answer.record().decision() instanceof Decision.Rejection no)

@@ -8,6 +8,8 @@ import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.Tenant;
+import dev.tollgate.model.TenantTree;
 import dev.tollgate.model.Topology;
 import dev.tollgate.sizing.Sizes;
 import dev.tollgate.spark.PlacementException;
@@ -33,6 +35,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.spark.SparkContext;
@@ -73,6 +76,7 @@ public final class Application extends SparkListener {
     private final Map<String, Queue<String>> dueForDeletion = new ConcurrentHashMap<>();
     private final ScheduledExecutorService scratchKeeper;
     private @Nullable Topology topology;
+    private TenantTree tenants = TenantTree.EMPTY;
     private long topologyNanos;
 
     private Application(SparkContext context) {
@@ -182,6 +186,17 @@ public final class Application extends SparkListener {
                 .collect(Collectors.toSet());
     }
 
+    /** Its own, or an ancestor's. */
+    synchronized boolean hasCoreQuota(String tenant) {
+        topology();
+        for (Tenant level = tenants.find(tenant); level != null; level = level.parent()) {
+            if (level.rules().maxCores() != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** A rejection may be the first sign of a change. */
     synchronized void forgetTopology() {
         topology = null;
@@ -190,6 +205,7 @@ public final class Application extends SparkListener {
     private synchronized Topology topology() {
         if (topology == null || System.nanoTime() - topologyNanos > TOPOLOGY_AGE.toNanos()) {
             topology = BlockingClient.await(client.topology()).topology();
+            tenants = new TenantTree(topology);
             topologyNanos = System.nanoTime();
         }
         return topology;
@@ -211,6 +227,13 @@ public final class Application extends SparkListener {
 
     static void whenUnreachable(Object reader, Runnable cleanUp) {
         CLEANER.register(reader, cleanUp);
+    }
+
+    /** A release that could not reach Tollgate is logged, and its lease expires. */
+    void releaseInBackground(BooleanSupplier release) {
+        inBackground(() -> {
+            boolean unused = release.getAsBoolean();
+        });
     }
 
     /** The analyst does not wait for a release, but the application's end does. */

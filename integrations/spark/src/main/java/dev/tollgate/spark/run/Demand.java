@@ -221,7 +221,7 @@ final class Demand {
         }
         int first = inputs.size();
         // A floor holds no core for the round trips in which no task runs. Rounded up, it still starts as many tasks.
-        double needed = estimates.timed
+        double needed = estimates.sharesCores
                 ? run.cores()
                         - 1
                         + Math.max(

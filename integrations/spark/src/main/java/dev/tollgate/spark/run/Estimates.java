@@ -82,6 +82,8 @@ final class Estimates {
     /** Whether its planned times are to give floors, and so must be the sites' real ones. */
     final boolean timed;
 
+    final boolean sharesCores;
+
     private final Application application;
     private final Progress progress;
     private final Set<String> closedSites;
@@ -98,6 +100,7 @@ final class Estimates {
         closedSites = application.closedSites();
         roundTripS = application.longestRoundTripS();
         timed = statement.admission.deadline != null;
+        sharesCores = statement.admission.sharesCores();
         this.limits = limits;
         this.lost = lost;
     }

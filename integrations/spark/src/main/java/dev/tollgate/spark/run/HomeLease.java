@@ -114,7 +114,7 @@ public final class HomeLease {
             return null;
         }
         Double kept = room.shrunkTo(Set.of(home)).get(home);
-        boolean enough = kept != null && admission.deadline != null && cores <= Math.ceil(kept);
+        boolean enough = kept != null && admission.sharesCores() && cores <= Math.ceil(kept);
         Reservation answer = enough ? null : admission.replace(held, request(home, cores, durationS));
         return answer != null || kept == null
                 ? answer

@@ -55,11 +55,11 @@ final class Room {
         return lease.reservation();
     }
 
-    /** By site, a little less than what is reserved at those that are still needed. */
+    /** By site, a little less than what is reserved at those that are still needed. Nothing, if a quota must count its tasks and it has only a floor. */
     Map<String, Double> shrunkTo(Set<String> sites) {
         Map<String, Double> kept = new TreeMap<>();
         Reservation held = reservation();
-        if (held != null) {
+        if (held != null && (held.placement().floor() == 1 || admission.sharesCores())) {
             held.placement().reserved().millicores().forEach((site, millicores) -> {
                 double all = millicores / 1e3;
                 if (sites.contains(site) && all > 0) {
@@ -121,7 +121,7 @@ final class Room {
 
     void releaseInBackground(boolean completed) {
         if (stage != null || cores != null) {
-            application.inBackground(empty(completed, true)::getAsBoolean);
+            application.releaseInBackground(empty(completed, true));
         }
     }
 

@@ -155,7 +155,7 @@ final class Stage {
         if (slots.values().stream().allMatch(Slots::awaitIdle)) {
             return afterLastTask.getAsBoolean();
         }
-        application.inBackground(afterLastTask::getAsBoolean);
+        application.releaseInBackground(afterLastTask);
         return true;
     }
 

@@ -35,7 +35,7 @@ final class Takeover {
         boolean covered = !held.isEmpty() && held.keySet().containsAll(wanted.keySet());
         // A new floor would gain nothing if the old one runs as many tasks.
         boolean enough = covered
-                && request.finishWithinS() != null
+                && admission.sharesCores()
                 && wanted.entrySet().stream()
                         .allMatch(
                                 site -> Math.ceil(site.getValue()) <= Math.ceil(held.getOrDefault(site.getKey(), 0.0)));
