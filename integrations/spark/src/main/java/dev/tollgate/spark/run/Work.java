@@ -55,7 +55,7 @@ final class Work {
     volatile double coreS;
 
     /** For how long its tasks kept their slots. */
-    volatile double slotS;
+    double slotS;
 
     private int remakes;
 
