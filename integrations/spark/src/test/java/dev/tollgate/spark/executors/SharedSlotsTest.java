@@ -105,7 +105,7 @@ class SharedSlotsTest {
             HeldTaskSet.addTo(spark.sparkContext());
             int slots = spark.sparkContext().defaultParallelism();
             List<JavaFutureAction<Void>> jobs = new ArrayList<>();
-            start(spark, open(null, slots), slots, any -> {
+            var unused = start(spark, open(null, slots), slots, any -> {
                 BLOCKING.release();
                 MAY_END.acquire();
             });
