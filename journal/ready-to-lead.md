@@ -82,7 +82,7 @@ In `busy-stop`, the successor decided about 1,300 queries in its first second, a
 On 300 machines, the election began 1.1 s after the loss, and leading 1.1 s later. Half a second of that should now be gone. In the following seconds the cell decided 2, 261, 1,593, 2,737, 2,402, 2,287 and 9,716 queries, of 4,500 that came in each.
 
 1. **Cold code.** The compilers took 14 s of six cores, and the leader's thread waited for a core as long as it ran.
-2. **Probably, held queries fill the nodes' throttles.** A third of the queries needed the dead site. A leader that is behind holds such refusals until it is sure, and 3,500 queries stayed there for 4 s on average.
+2. **Held queries fill the nodes' throttles.** A third of the queries needed the dead site. A leader that is behind holds such refusals until it is sure, and 3,500 queries stayed there for 4 s on average.
    The nodes count them as a backlog. They answered 85,000 submits with 429, and the leader only 2,000.
 
 I modelled the second with four real `Throttle`s before a queue that serves 9,000 a second, with an outage of 2.2 s, and 30% of the queries held for a time after it.
@@ -140,5 +140,6 @@ The price is that every submit now asks for the notice, which costs the leader's
 
 ### The flood's 64%
 
-It did not come back. Before these changes, one run decided 2,419 a second in the flood, against a peak of 1,960. The replicas' one core was full both times, so no throttle left them idle.
+It did not come back. One run before these changes decided 2,419 a second in the flood, against a measured peak of 1,960. One after them decided 3,954 against 2,677. Both kept all 300 holders, and both [recovered too slowly](bugs/bug-NEW3742-slow-end-of-a-flood.md).
+In the first, the replicas' one core was full throughout, so no throttle left them idle.
 Their collectors took 15 to 25% of it in the flood, on heaps that start at 48 MB, and 2% after it. The driver took 1.5 of the four cores, and may run on the replicas' one. So the ratio mostly measures the rig.
