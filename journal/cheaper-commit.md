@@ -62,3 +62,36 @@ The safety rules did not move: a wire's requests pass the same `InboundFilter` a
 A wire is another connection, so the follower begins it by naming its process, and gets entries only while the polls reach that one.
 
 Ratis's `AwaitForSignal` forgets a signal that comes just before the wait. The applying thread would then sleep for 100 ms on a committed entry, unless another came. I found that in the source, and did not see it happen. `Wakeup` replaces it.
+
+## Each change by itself
+
+Each row is the finished code with one change switched off, three times in turn, on four cores of a busy machine. Its speed drifted by half during the third round, so **only the runs, and the wires' gain, are firm.**
+
+| switched off | runs | CPU, ms | median wait, ms |
+| --- | --- | --- | --- |
+| nothing | 55, 55, 57 | 3.4, 3.2, 4.3 | 1.7, 1.5, 2.1 |
+| wires, which leaves our appender on gRPC | 85, 85, 89 | 4.9, 4.6, 6.6 | 2.3, 2.0, 3.3 |
+| sending from the proposer's thread | 59, 60, 60 | 3.6, 3.8, 4.2 | 1.7, 1.8, 2.1 |
+| counting on the reader's thread | 58, 59, 59 | 3.7, 4.9, 4.1 | 1.8, 2.4, 2.1 |
+| replying from the log's writer | 60, 60, 58 | 4.0, 3.9, 2.7 | 1.9, 2.0, 1.3 |
+| listing the log's folder once a second, and not before each sync | 55, 57, 53 | 3.3, 4.3, 2.3 | 1.6, 2.2, 1.0 |
+| dropping Ratis's histograms | 56, 57, 54 | 3.8, 4.2, 2.7 | 1.9, 2.1, 1.3 |
+
+So the appender and the wires each took away about 30 runs. The last two changes rest on a profile alone, where the listing was 11% of the log writers' samples, and their timers 6%.
+
+On 56 real machines with TLS, at 4,000 decisions a second in a cell, committing then took 5 to 8 ms, against 14 to 22 before. That is one run, of a build with other changes too, and with no delay between zones.
+
+## Wrong guesses
+
+- **That commit-index entries, heartbeats or preallocation were the waste.** None was. It was threads that woke to find nothing to do, or only to pass a message on.
+- **That the p99 of one commit would fall with its median.** It did not: 3.0 to 4.3 ms, against 3.1 to 3.6. I did not trace why. Bare Ratis has 2.0, so the replica's periodic work is my suspect.
+
+## What stands in the way
+
+**A commit still takes five times the floor's CPU, and 2.8 times its wait. The LAN's median is 8 to 17 ms, where the target is 3.**
+
+1. **Ratis's threads.** An entry still passes the proposer, the follower's reader, its log writer, the leader's reader and the applier, where the floor has two threads. Ratis owns the writer and the applier, so removing those hand-offs means replacing its log.
+2. **Five syncs.** `fdatasync` was 45% of the log writers' samples, and they were the largest group of threads.
+3. **What is not the commit.** The benchmark's 3 ms include the caller, the leader's thread, the history and the periodic checks, which were about a quarter of it. The check of the log for damage reads the open segment again each second.
+4. **The rest of a LAN's wait.** A warm commit is 1.3 ms of it. The rest was not split in these runs, and includes probes, forwarding, and code that is not yet compiled.
+5. **Large entries.** The proposer writes each to four sockets in turn, after encoding it. On real machines that was 38% of its 124 ms a second. Past about 100,000 decisions a second, by estimate, the appenders should share that work.
