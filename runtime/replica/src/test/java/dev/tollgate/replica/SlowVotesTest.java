@@ -9,6 +9,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.StateMachine;
@@ -107,7 +108,8 @@ class SlowVotesTest {
         Field sensors = Internals.field(fitness, "sensors");
         Constructor<?> neverSampled = sensors.getType().getDeclaredConstructors()[0];
         neverSampled.setAccessible(true);
-        sensors.set(fitness, neverSampled.newInstance(null, null));
+        Supplier<Path> noThread = () -> null;
+        sensors.set(fitness, neverSampled.newInstance(Internals.read(fitness, "log"), null, noThread));
     }
 
     private static void slowDownSyncs(Replica replica) throws Exception {
