@@ -115,7 +115,9 @@ final class StandInClients {
                 Tally.Life life = new Tally.Life(agenda.now);
                 undecided.put(line.query().id(), life);
                 tally.count("offered", 1);
-                submit(line.query().withTenant(world.tenant(cell.index, dice)), line.runsS(), life);
+                Query query = line.query().withTenant(world.tenant(cell.index, dice));
+                double leaseS = Math.max(query.leaseS(), settings.longLeases ? Math.ceil(line.runsS()) : 0);
+                submit(query.withLeaseS(leaseS), line.runsS(), life);
                 sendNext();
             });
         }

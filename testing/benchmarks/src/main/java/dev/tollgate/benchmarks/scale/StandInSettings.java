@@ -49,6 +49,8 @@ final class StandInSettings {
     final long election;
     final boolean siteLost;
     final boolean renews;
+    /** Whether each timed query asks for a lease as long as itself, and so may need pins. */
+    final boolean longLeases;
     /** With Infinity, only crowds are drafted. */
     final double mostOwnPlanning;
     /** With 0, each lease is renewed by itself, as the clients of release 0.5.0 do. */
@@ -90,6 +92,7 @@ final class StandInSettings {
         siteLost = number("site_lost", 1) > 0;
         mostOwnPlanning = number("own_planning", PlannerPool.MOST_OWN_PLANNING);
         renews = number("renew", 1) > 0;
+        longLeases = number("long_leases", 0) > 0;
         groups = number("groups", 1) > 0;
         merge = number("merge", Math.max(1, rate / cells / 417));
         threads = (int) number("threads", Runtime.getRuntime().availableProcessors());
