@@ -99,6 +99,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Cutting a Spark plan without changing its result](spark-cuts.md)
 - [Holding Spark's tasks to a site, whatever else Spark is told](spark-scheduling.md)
 - [Reserving a Spark statement by stages](spark-stages.md)
+- [Admitting a Spark statement once](spark-overload.md)
 - [Files that Spark opens without a plan](spark-unplanned-reads.md)
 - [The relay](relay.md), and [its details](relay-details.md)
 - [How a relay knows that a file is whole](file-versions.md)

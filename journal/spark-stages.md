@@ -1,5 +1,7 @@
 # Reserving a Spark statement by stages
 
+Stages have since come to [replace each other](spark-overload.md).
+
 ## The problem
 
 A statement was one query. It reserved a core for every fragment and a rate on every link, from its first task to its last. So a statement with many fragments never fitted.

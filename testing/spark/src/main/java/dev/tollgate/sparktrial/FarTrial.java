@@ -4,9 +4,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.function.FailableRunnable;
@@ -81,12 +83,16 @@ final class FarTrial {
         }
         plain.awaitExecutors();
         placed.awaitExecutors();
-        Processes.await(
-                "an admission",
-                () -> placed.send("first", "SELECT count(*) FROM range(10)")
-                        .join()
-                        .error()
-                        .isEmpty());
+        Set<String> errors = new HashSet<>();
+        Processes.await("an admission", () -> {
+            String error = placed.send("first", "SELECT count(*) FROM range(10)")
+                    .join()
+                    .error();
+            if (!error.isEmpty() && errors.add(error.replaceAll("spark-[-0-9a-f]+", ""))) {
+                System.out.println("Not yet: " + error);
+            }
+            return error.isEmpty();
+        });
         List.of(plain, placed).parallelStream().forEach(tables::attach);
     }
 
