@@ -74,6 +74,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Cold code](cold-code.md)
 - [Storing decisions for ever](storage.md)
 - [A packed log, and the history in segments](segments.md)
+- [Applying the log, and what the collector copies](applying.md)
 - [The archive](archive.md)
 - [The archive takes only events that the replicas agree on](archiving-only-agreed-events.md)
 - [A year of history](a-year-of-history.md)

@@ -88,7 +88,7 @@ On a machine of 32 cores that ran nothing else, 4964fb3b and 4baed103, which has
 | seconds for which the host held its cores back | 424; 18; 37 | 551; 13; 2 |
 
 So one cell's rate is no different, within this spread, and the leader's thread is no longer full. **On the starved host the new build did far worse than the old,** and 462 of its operations did not get 200.
-That may be the host alone, or a leader that now waits for planners which have no core. It was not repeated. Nor was the fifth more of written bytes traced.
+That may be the host alone, or a leader that now waits for planners which have no core. It was not repeated. The fifth more of written bytes was [traced later](applying.md#the-fifth-more-of-written-bytes).
 
 ### The beat
 

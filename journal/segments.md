@@ -84,4 +84,4 @@ Each time the history grows sixfold, its keys are merged once more, which adds 2
 Age still costs something: each checkpoint rewrites the list of files, and a start asks for each file's length. With a history cut into 175,000 tiny segments, which full ones would reach at 11 TB, a cell restarted in 17 s and refilled a replica in 335 s.
 That was one run, on four cores of a machine with a load average of 50 to 85.
 
-A live lease still holds its query and decision as objects, so its heap has not shrunk. Holding the packed bytes would mean a decoding at each renewal and release, unless followers stop making outcomes.
+A live lease still holds its query and decision as objects, so its heap has not shrunk. Holding the packed bytes would mean a decoding at each renewal and release, unless followers stop making outcomes. [That was done later](applying.md).

@@ -151,7 +151,7 @@ The cell refused 24,759 queries as `unreachable`. I did not check that each of t
 ## Wrong guesses
 
 - **That the stand-in's 400,000 a second would leave the machines at ease.** The leader's thread is now only an eighth of what a leader's machine does.
-- **That promoting survivors at once would shorten the pauses.** Every second cell had `-XX:MaxTenuringThreshold=1` in B. Its leaders' median pause was 52 ms against 60, and the 90th percentile 89 against 90. It is not a default.
+- **That promoting survivors at once would shorten the pauses.** Every second cell had `-XX:MaxTenuringThreshold=1` in B. Its leaders' median pause was 52 ms against 60, and the 90th percentile 89 against 90. It became one [once leases were smaller](applying.md#the-collectors).
 - **That a run with no fault has no `unreachable`.** B had about 70 in 7.5 million. A late loan gives that reason too, and the reports do not keep the messages.
 
 ## What stands in the way
