@@ -53,6 +53,15 @@ On real processes, `bench contested` ran in turn on a machine of 32 cores whose 
 | the thread that decodes ahead, at one follower | | 1.3; 1.2; 1.2 |
 | all nodes | 455; 342; 337 | 288; 255; 267 |
 
+The 324 real machines then ran 70,000 a second with a leader lost, once before and once after, on different hosts. The later build had the cheaper commit too, and not yet the threshold below.
+
+| ms of CPU a second | before | after |
+| --- | --- | --- |
+| a follower's applying thread, by samples | 244 | 126 |
+| a follower's history writer | 27 | 21 |
+| a follower's collector | 62 | 38 |
+| a leader's collector | 185 | 134 |
+
 ## Leases as bytes
 
 A follower needs two things of a live query: its holder's label and its duration. Those stay beside the bytes, so only a leader unpacks, on its applying thread and not on the one that decides.
@@ -102,7 +111,7 @@ By hand I planted a follower that forgot to drain a list, and a history that sti
 
 ## What stands in the way
 
-- **Applying is flat.** In a real follower no method has 5% of the samples. Decoding is a sixth, admitting a quarter, and the last day's counts a twelfth. With small batches, Ratis's cache of retries is a seventh.
+- **Applying is flat.** At 300 sites the largest item is now finding resources by name, with 9%. In a small cell no method has 5%: decoding is a sixth, admitting a quarter, and the last day's counts a twelfth. With small batches, Ratis's cache of retries is a seventh.
   The next large step is leases and accounts in flat arrays, with resources as numbers in the log.
 - **The history's writer** still takes 2.5 µs for a decision, and a leader encodes each once.
 - **`usage` takes a twentieth of a core, by design, whenever it is behind.** With 10,000 tenants, 46% of that seeks accounts in RocksDB, and 21% writes them. It is unchanged: only a far cheaper one would catch up and rest.
