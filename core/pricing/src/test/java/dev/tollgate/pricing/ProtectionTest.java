@@ -26,6 +26,7 @@ class ProtectionTest {
 
     @Test
     void batchGetsNoFloorOnTheCoresThatDashboardsKeepNeeding() {
+        assertThat(withDashboards(LearnedPricing.policy()).quote(BATCH)).isInstanceOf(Verdict.Refuse.class);
         assertThat(withDashboards(BY_VALUE).quote(BATCH)).isInstanceOf(Verdict.Refuse.class);
         assertThat(withDashboards(LearnedPricing.without(Mechanism.PROTECTION, Mechanism.PREMIUM))
                         .quote(BATCH))
@@ -42,12 +43,24 @@ class ProtectionTest {
     }
 
     @Test
+    void aQueryThatCannotUseSpareButCanWaitLeavesThemFreeToo() {
+        Query rigid = BATCH.withCanSlow(false);
+        assertThat(withDashboards(BY_VALUE).quote(rigid)).isInstanceOf(Verdict.Refuse.class);
+        assertThat(withDashboards(LearnedPricing.policy()).quote(rigid)).isInstanceOf(Verdict.Refuse.class);
+    }
+
+    @Test
     void anotherCellAndTheNextLeaderKeepThemFreeToo() {
-        TestCell first = withDashboards(BY_VALUE);
-        TestCell other = busy(BY_VALUE, 1);
+        assertKeptFreeElsewhere(LearnedPricing.policy());
+        assertKeptFreeElsewhere(BY_VALUE);
+    }
+
+    private static void assertKeptFreeElsewhere(Policy policy) {
+        TestCell first = withDashboards(policy);
+        TestCell other = busy(policy, 1);
         other.pricing.hear(0, first.pricing.newsFor(1), 0);
         other.pass(1);
-        TestCell next = busy(BY_VALUE, 0);
+        TestCell next = busy(policy, 0);
         next.pricing.recall(first.pricing.notes(), 3);
         next.pass(1);
 
