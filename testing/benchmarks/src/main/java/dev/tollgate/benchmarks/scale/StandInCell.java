@@ -270,6 +270,11 @@ final class StandInCell implements Outbox, Tracer {
     }
 
     @Override
+    public void lostOnTour() {
+        tally.count("lost on tours", 1);
+    }
+
+    @Override
     public Tracer tracer() {
         return this;
     }

@@ -1,6 +1,7 @@
 package dev.tollgate.benchmarks.scale;
 
 import static dev.tollgate.benchmarks.scale.StandInSettings.MS;
+import static dev.tollgate.benchmarks.scale.StandInSettings.S;
 
 import dev.tollgate.admission.liveness.ProofOfLife;
 import dev.tollgate.analysis.workload.Workload;
@@ -105,6 +106,30 @@ final class StandInEstate {
             case 2 -> 70 * MS;
             default -> 75 * MS;
         };
+    }
+
+    /** When the site's agent next runs. Hosts differ, and each stops it for 8 ms at a time, and now and then for 60. */
+    long runsAt(int site, long time) {
+        if (settings.stolen == 0) {
+            return time;
+        }
+        int cell = estate.cellOfSite(site);
+        boolean besideReplica = config.cells().get(cell).replicaSites().contains(estate.site(site).name());
+        double share = Math.min(0.6, -Math.log(1 - chance(site, 0)) * settings.stolen / (besideReplica ? 1 : 3));
+        long offset = (long) (chance(site, 1) * S);
+        for (long at = time + offset; ; ) {
+            if (chance(site, -at / (60 * MS)) < share / 5) {
+                at += 60 * MS - at % (60 * MS);
+            } else if (chance(site, at / (8 * MS)) < share * 4 / 5) {
+                at += 8 * MS - at % (8 * MS);
+            } else {
+                return at - offset;
+            }
+        }
+    }
+
+    private static double chance(int site, long slot) {
+        return new SplittableRandom(slot * 1000 + site).nextDouble();
     }
 
     long quickestProof(int cell, Placement placement) {

@@ -65,7 +65,7 @@ final class StandInNetwork {
 
             @Override
             public void after(long micros, Runnable action) {
-                cell.agenda.at(agentTime + micros, () -> {
+                cell.agenda.at(world.runsAt(site, agentTime + micros), () -> {
                     agentTime = cell.agenda.now;
                     if (world.isUp(site, agentTime)) {
                         action.run();
@@ -85,7 +85,8 @@ final class StandInNetwork {
         agentTime = sentAt;
     }
 
-    private void deliver(Message message, int to, long arrivesAt) {
+    private void deliver(Message message, int to, long reachesHostAt) {
+        long arrivesAt = world.runsAt(to, reachesHostAt);
         if (message instanceof Message.Echo || (message instanceof Message.Probe probe && probe.survey() != null)) {
             StandInCell host = cells.get(estate.cellOfSite(to));
             host.agenda.post(cell.agenda, arrivesAt, () -> host.network.receive(message, to, host.agenda.now));

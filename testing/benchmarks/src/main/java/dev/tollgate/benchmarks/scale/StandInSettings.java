@@ -38,6 +38,9 @@ final class StandInSettings {
     /** One way, between two sites of a cell. */
     final long hop;
 
+    /** The mean share of the time for which an agent beside a replica does not run. Others lose a third as much. */
+    final double stolen;
+
     final long seed;
     /** The timed part. */
     final long from;
@@ -84,6 +87,7 @@ final class StandInSettings {
         gap = (long) (number("gap_ms", slow == 0 ? 5 : 0.04) * MS);
         commit = (long) (number("commit_ms", 5) * MS);
         hop = (long) (number("hop_ms", 0.5) * MS);
+        stolen = number("stolen", 0);
         seed = (long) number("seed", 9103);
         from = STARTED + (long) (number("settle", 2) * S);
         until = from + (long) (number("seconds", 3) * S);
