@@ -12,7 +12,7 @@ testing/benchmarks/stand-in slow=0 gap_ms=1 settle=1 seconds=2   # add hop_ms=1.
 ```
 
 It runs on virtual time, and counts messages, not packets or CPU. Each row is one run, of 1.5 or 2 s at 100,000 decisions a second. The old code ran twice, and differed by 1% in messages and 0.2 ms in waits.
-About 17 ms of every wait there are the beat, planning and the commit. **None of this was measured on real machines.**
+About 17 ms of every wait there are the beat, planning and the commit. The section on real machines says what it missed.
 
 ## What queries need
 
@@ -40,14 +40,16 @@ Rounds 50 ms apart need 155 too. So a cleverer pace can shorten waits, but only 
 | **An agent in each cell probes for all leaders** | Chosen: `Hub`. |
 
 A leader sends the hub a survey of what it needs there. The hub's own leader does so every 16 ms, which begins a round, and others every 24 ms. Theirs wait up to 21 ms for a round.
-A round is cut into trails of five links. It answers only the surveys that came before it began, so every proof is still later than the query.
+A round is cut into trails of three links, at first five. It answers only the surveys that came before it began, so every proof is still later than the query.
 
 - The hub is at a replica's site. By my count it handles about 3,000 messages a second, which would fill most of a lone agent's one core.
-- A hub tells what it has after 40 ms, so that one dead link does not lose the round for every cell.
+- A hub answers each survey once it is complete, and tells the others what it has after 20 ms, at first 40, so that one dead link does not lose the round for every cell.
 - What a hub fails to prove is probed straight, and kept from hubs for 0.5 s, then 2, 8, 32 and 64. Doubling was too slow: with a hub that heard nobody, 11% of queries still waited over 200 ms in the first 10 s.
 - Links between zones have no hub. The farthest of them have a lane of their own, every 12 ms, and the others go every 44.
 
-## Results
+## Results with agents that never stall
+
+These have trails of five links, and a hub that waits for its whole round.
 
 | | median, ms | p99, ms | own cell: mean wait beyond its proof | from leaders, thousands a second | between agents | echoes to leaders | all |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -75,9 +77,39 @@ Hubs begin once queries wait for 200 different sites and links within 50 ms. At 
 
 So a lightly loaded estate of middling size can wait 11 ms longer with them. The runs with hubs had a threshold of 100. 200 was chosen between the two, and not measured.
 
+## On real machines the first version gained little
+
+d35d3b1f ran once on the 324 machines, at 70,000 decisions a second with a site lost, as run C had. Each leader asked hubs about 850 times a second.
+
+| | run C | with hubs |
+| --- | --- | --- |
+| queries that spent under 100 ms at the leader | 29% | 48% |
+| mean time securing, ms | 120 | 121 |
+| securing, of those that spent 200 to 300 ms there | 189 | 216 |
+| the median cell's p99 at the client, ms | 392 | 491 |
+| time stolen from the followers' machines, where the hubs are | 8% | 20% |
+
+So near queries were quicker, and **far ones slower.** The lone agents' CPU was not sampled. The hosts were much busier, and the build had other changes, so the runs do not say how much of that is the hubs'.
+
+My wrong guess was that agents answer at once. A far query needs about eight hubs' rounds, and a round waited for its slowest agent. With `stolen=0.2 hop_ms=2`, the stand-in now stops agents for 8 or 60 ms at a time. Those lengths are my guess.
+
+| | median, ms | p99, ms | own cell: mean wait beyond its proof | thousands of messages a second |
+| --- | --- | --- | --- | --- |
+| no hubs, with `stolen=0.08` | 94 | 260 | 77 | 310 |
+| no hubs | 109 | 280 | 90 | 312 |
+| the first version | 67 | 277 | 57 | 258 |
+| hubs on lone agents | 65 | 272 | 54 | 258 |
+| no hubs in other zones | 66 | 263 | 56 | 370 |
+| trails of three, and 20 ms of patience | 55 | 269 | 48 | 283 |
+| trails of two, and the same | 52 | 263 | 46 | 303 |
+| **trails of three, and each survey answered once it is complete** | **55** | **261** | 48 | 278 |
+| that, on lone agents | 54 | 259 | 46 | 274 |
+
+The chosen row gives up most of the saving in messages for the wait: 11% fewer than without hubs. Hubs stay beside replicas, since the stand-in does not charge a hub for its own work.
+
 ## What makes the slowest 1%
 
-Of its 212 ms, 185 are the triangle, about 17 the beat, planning and the commit, and 10 the pace of probes, which was 44. Loans are 15% of these queries, and add 3 ms.
+With agents that never stall, of its 212 ms, 185 are the triangle, about 17 the beat, planning and the commit, and 10 the pace of probes, which was 44. Loans are 15% of these queries, and add 3 ms.
 Pins add nothing to it: with `long_leases=1` the p99 is still 212. But they double the gossip, and the p99 of queries that stay in their own cell goes from 36 to 192 ms.
 
 ## Checks
@@ -88,6 +120,7 @@ The first of those runs was cold and overloaded, on four cores, and had one `unr
 
 ## What stands in the way
 
+- On machines that stall, a query waits for the slowest of the agents that it needs, about 20 for a far one. Stalls add about 50 ms to the p99.
 - A link is crossed once a round, so the wait and the messages still trade against each other: 1,488 links every 16 ms are 93,000 a second.
 - The links between zones take about half of the leaders' messages. A hub in the leader's own zone could share those too, but its rounds would last 185 ms, and add its patience to the p99.
 - Cells whose sites are over 5 ms apart, one way, or that have over 32 sites, have no hub, and gain nothing.

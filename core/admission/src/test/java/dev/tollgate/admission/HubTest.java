@@ -68,6 +68,15 @@ class HubTest implements Hub.Wires {
     }
 
     @Test
+    void aSurveyWaitsForNoTrailThatOnlyAnotherNeeds() {
+        dead.add("a");
+        ask(1, 20_000, stop("c", 1, "d"));
+        ask(2, 0, stop("a", 2, "b"));
+        carry();
+        assertThat(answers).extracting(HubTest::found).containsExactly("1 c[d]");
+    }
+
+    @Test
     void anEchoFromBeforeARestartProvesNothing() {
         ask(1, 0, stop("a", 1, "b"));
         Runnable old = messages.remove();

@@ -7,6 +7,7 @@ import dev.tollgate.model.LiveWorkers;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  * All that it keeps may be lost at any time. Calls must not overlap, but the wires may call back into it.
  */
 public final class Hub {
-    /** The rest of a round may be lost, so leaders are then told what has come so far. */
-    private static final long ROUND_PATIENCE = 40 * Timeline.MILLISECOND;
+    /** The rest of a round may be lost or held up, so leaders are then told what has come so far. */
+    private static final long ROUND_PATIENCE = 20 * Timeline.MILLISECOND;
 
     /** A round begins at once when it has so many surveys. */
     private static final int MOST_SURVEYS = 256;
@@ -42,13 +43,26 @@ public final class Hub {
     private record Link(String from, String to) {}
 
     private static final class Round {
+        /** Those that have not had all their findings. */
         final List<Asker> askers = new ArrayList<>();
+
         final Map<String, Message.Visit> visits = new HashMap<>();
         final Set<Link> crossed = new HashSet<>();
         long beginsBy = Timeline.NEVER;
 
-        /** How many sites and links its trails pass. */
-        int size;
+        boolean covers(Asker asker) {
+            for (Message.Stop stop : asker.stops) {
+                if (!visits.containsKey(stop.site())) {
+                    return false;
+                }
+                for (String neighbour : stop.neighbours()) {
+                    if (!crossed.contains(new Link(stop.site(), neighbour))) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        }
     }
 
     private final String node;
@@ -106,12 +120,7 @@ public final class Hub {
         out.put(number, round);
         Trails trails = new Trails();
         round.askers.forEach(asker -> asker.stops.forEach(trails::add));
-        round.size = trails.size();
-        wires.after(ROUND_PATIENCE, () -> {
-            if (out.containsKey(number)) {
-                answer(round);
-            }
-        });
+        wires.after(ROUND_PATIENCE, () -> round.askers.forEach(asker -> answer(asker, round)));
         for (List<Message.Stop> trail : trails.from(site)) {
             wires.sendToSite(trail.get(0).site(), Message.Probe.along(node, run, number, trail));
         }
@@ -130,24 +139,28 @@ public final class Hub {
             }
             last = visit.site();
         }
-        if (round.visits.size() + round.crossed.size() >= round.size) {
+        for (Iterator<Asker> askers = round.askers.iterator(); askers.hasNext(); ) {
+            Asker asker = askers.next();
+            if (round.covers(asker)) {
+                askers.remove();
+                answer(asker, round);
+            }
+        }
+        if (round.askers.isEmpty()) {
             out.remove(echo.nonce());
-            answer(round);
         }
     }
 
-    private void answer(Round round) {
-        for (Asker asker : round.askers) {
-            List<Message.Finding> findings = new ArrayList<>(asker.stops.size());
-            for (Message.Stop stop : asker.stops) {
-                Message.Visit visit = round.visits.get(stop.site());
-                if (visit != null) {
-                    List<String> reached = new ArrayList<>(stop.neighbours());
-                    reached.removeIf(neighbour -> !round.crossed.contains(new Link(stop.site(), neighbour)));
-                    findings.add(new Message.Finding(visit, reached));
-                }
+    private void answer(Asker asker, Round round) {
+        List<Message.Finding> findings = new ArrayList<>(asker.stops.size());
+        for (Message.Stop stop : asker.stops) {
+            Message.Visit visit = round.visits.get(stop.site());
+            if (visit != null) {
+                List<String> reached = new ArrayList<>(stop.neighbours());
+                reached.removeIf(neighbour -> !round.crossed.contains(new Link(stop.site(), neighbour)));
+                findings.add(new Message.Finding(visit, reached));
             }
-            wires.sendToNode(asker.probe.replyTo(), asker.probe.echo(asker.here, findings));
         }
+        wires.sendToNode(asker.probe.replyTo(), asker.probe.echo(asker.here, findings));
     }
 }

@@ -11,8 +11,8 @@ import java.util.Map;
 
 /** Cuts what a {@link Hub} is asked for into short tours, which cross each link once and bring each site its reports. */
 final class Trails {
-    /** Each trail costs two messages more than its links, and a round lasts as long as its longest. */
-    private static final int MOST_LINKS = 5;
+    /** Each trail costs two messages more than its links, but waits for every agent on it that is slow. */
+    private static final int MOST_LINKS = 3;
 
     private static final class Site {
         final String name;
@@ -32,7 +32,6 @@ final class Trails {
     }
 
     private final Map<String, Site> sites = new LinkedHashMap<>();
-    private int links;
 
     void add(Message.Stop stop) {
         Site site = sites.computeIfAbsent(stop.site(), Site::new);
@@ -42,14 +41,8 @@ final class Trails {
             if (!site.uncrossed.contains(end)) {
                 site.uncrossed.add(end);
                 end.uncrossedInto++;
-                links++;
             }
         }
-    }
-
-    /** How many sites and links the trails pass. */
-    int size() {
-        return sites.size() + links;
     }
 
     /** Call it once. A trail that begins at the hub needs no message to get there. */

@@ -114,7 +114,10 @@ final class StandInEstate {
             return time;
         }
         int cell = estate.cellOfSite(site);
-        boolean besideReplica = config.cells().get(cell).replicaSites().contains(estate.site(site).name());
+        boolean besideReplica = config.cells()
+                .get(cell)
+                .replicaSites()
+                .contains(estate.site(site).name());
         double share = Math.min(0.6, -Math.log(1 - chance(site, 0)) * settings.stolen / (besideReplica ? 1 : 3));
         long offset = (long) (chance(site, 1) * S);
         for (long at = time + offset; ; ) {
