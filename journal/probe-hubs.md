@@ -105,7 +105,7 @@ My wrong guess was that agents answer at once. A far query needs about eight hub
 | **trails of three, and each survey answered once it is complete** | **55** | **261** | 48 | 278 |
 | that, on lone agents | 54 | 259 | 46 | 274 |
 
-The chosen row gives up most of the saving in messages for the wait: 11% fewer than without hubs. Hubs stay beside replicas, since the stand-in does not charge a hub for its own work.
+The chosen row gives up most of the saving in messages for the wait: 11% fewer than without hubs. With no stalls it has 31 and 212 ms, and 241,000 messages, which is 21% fewer. Hubs stay beside replicas, since the stand-in does not charge a hub for its own work.
 
 ## What makes the slowest 1%
 
