@@ -96,10 +96,14 @@ class OverloadTest {
         await(() -> agent.put("/v1/queries/more@fra", patient(query(""))).status() == 200);
     }
 
-    @Test
-    void queriesThatMayWaitAreThrottledUntilTheLeaderSaysThatTheyDo() throws Exception {
+    /** One that may not wait for room can still be kept for a silent site. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void queriesAreThrottledUntilTheLeaderSaysThatTheyWait(boolean mayWait) throws Exception {
         leader.saysThatQueriesWait = false;
-        String submits = ops(IntStream.range(0, 1000).mapToObj(number -> patient(op("submit", number + "@fra"))));
+        String submits = ops(IntStream.range(0, 1000)
+                .mapToObj(number -> op("submit", number + "@fra"))
+                .map(submit -> mayWait ? patient(submit) : submit));
         var unused = agent.client().sendAsync(batch(agent, submits), BodyHandlers.discarding());
         await(() -> leader.held.size() >= 200);
         leader.holds = request -> false;
