@@ -136,7 +136,20 @@ A node could instead leave out the queries that later ones have overtaken, with 
 
 The price is that every submit now asks for the notice, which costs the leader's node one entry in a map.
 
-**What is left.** A query that needs the dead site cannot be refused before the election, 0.5 s of silence and 1 s of grace have passed, which is 3.2 s. And at 70% of the peak, an outage of 1.7 s takes 5.6 s to make up, unless some queries get 429. None of this has run on real machines.
+### On real machines again
+
+At d35d3b1f, with all of the above, the same loss took **12 s** in one run, against 14. The successor led 1.8 s after the loss, nodes answered 33,000 submits with 429 against 85,000, and no lease was lost.
+But clients saw next to no decision for 3 s more. The 3,117 slowest queries, about as many as needed the dead site, spent 3.6 s at the leader: 1.8 s queueing to be planned, and 1.2 s waiting. Two collections took 0.5 s of that.
+
+**A batch is answered only when all of it is decided,** and nearly every batch had such a query. That fits the times, though no trace shows it. So these refusals hold up the other queries at the client, whatever the throttles do.
+
+Since then, such a query is not planned again while its site stays silent, and is looked at when the site will count as down, and not up to half a second later.
+In the stand-in at `slow=2`, twice each in turn on a busy machine, the p99 of queries sent at the loss fell from 3.96 and 4.03 s to 3.74 and 3.88. Their median rose from 2.7 and 2.8 s to 2.9, and I do not know why.
+Second plans hardly queue there, so real machines may gain more. That is not measured.
+
+The next thing to try is to answer a batch early, with 202 for the queries that are kept for a silent site. It changes what a batch's caller may see.
+
+**What is left.** A query that needs the dead site cannot be refused before the election, 0.5 s of silence and 1 s of grace have passed, which is 3.2 s. And at 70% of the peak, an outage of 1.7 s takes 5.6 s to make up, unless some queries get 429.
 
 ### The flood's 64%
 

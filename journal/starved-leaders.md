@@ -54,6 +54,9 @@ So the lead moves when the thread loses half, and a follower can get 1.5 times a
 
 In all three the lead stayed at the peak and with every core crowded, it moved once, and no holder lost its lease.
 
+On 324 real machines, at d35d3b1f, the lead moved 13 times in two runs. Those leaders' hosts were stealing 38 to 79% of the wanted time, and each successor led 0.2 to 0.8 s after the order.
+At 100,000 a second every query was decided, where 0.17% had got no decision before. That build has many other changes too. One cell that moved near its peak had a p99 of 12 s while it caught up, with a median of 1 s.
+
 ## What I got wrong
 
 - The first form shared one count of evidence with the rule for slow replicas. One late wake-up of the old leader then cleared its verdict, and the scenario failed. Each rule now has its own `Suspicion`.
@@ -63,6 +66,6 @@ In all three the lead stayed at the peak and with every core crowded, it moved o
 ## What stands in the way
 
 - **Theft comes and goes.** The leaders' hosts that stole 58% and 48% of the wanted time stole 15% and 16% three minutes later. A move is a bet that it lasts, and a successor may be next.
-- A move costs about half a second with no leader, and then [a cold successor](cold-code.md). It turns a p99 of 20 s into one of a few seconds, and not into 0.5.
-- Stolen time cannot be made on one machine, so only the model and made-up counters test that part. It has not run on real machines.
+- A move costs about half a second with no leader, and then [a cold successor](cold-code.md). So the cell still misses its p99, and near its peak by far.
+- Stolen time cannot be made on one machine, so only the model and made-up counters test that part.
 - The older rule is near its own limit: with other random noise, 4 of the 10 seeds of its test with equally slow replicas moved the lead.

@@ -66,6 +66,17 @@ class DeadSiteTest {
     }
 
     @Test
+    void aQueryIsNotPlannedAgainWhileItsOnlySiteStaysSilent() {
+        cell.draftingTime = 300 * Timeline.MILLISECOND;
+        cell.deadSites.add("s1");
+        cell.submit(0.7, reading("dead", "s1"), 1);
+        cell.runUntil(4);
+
+        assertThat(cell.results.get("dead").outcome()).isEqualTo(Reasons.UNREACHABLE);
+        assertThat(cell.results.get("dead").atS()).isBetween(1.5, 1.75);
+    }
+
+    @Test
     void aNodeIsToldOnceOfAQueryThatIsKeptForASilentSite() {
         cell.at(2, () -> cell.deadSites.add("s1"));
         ask(2, reading("kept", "s1"), 1);

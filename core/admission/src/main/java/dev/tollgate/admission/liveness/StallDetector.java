@@ -1,6 +1,7 @@
 package dev.tollgate.admission.liveness;
 
 import dev.tollgate.admission.state.LeaderContext;
+import dev.tollgate.admission.state.Parts;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Silences;
@@ -117,18 +118,28 @@ public final class StallDetector {
     }
 
     private boolean isDead(int site) {
-        if (site == Estate.NONE) {
-            return false;
-        }
-        ResourceState state = states.get(states.estate().compute(site));
-        return !state.reachable() && silentReviewsOf(state) >= REVIEWS_UNTIL_DOWN;
+        return deadAt(site) <= time.now();
+    }
+
+    private long deadAt(int site) {
+        ResourceState state = site == Estate.NONE ? null : states.get(states.estate().compute(site));
+        return state == null || state.reachable()
+                ? Timeline.NEVER
+                : time.now() + (REVIEWS_UNTIL_DOWN - silentReviewsOf(state)) * Parts.SWEEP_PERIOD;
     }
 
     /** Whether it cannot do without a site that is down, whatever else may only seem silent. */
     public boolean needsADeadSite(Query query) {
-        return Silences.firstLossOf(
-                        query, site -> isDead(states.estate().siteIndex(site)) ? Timeline.LONG_AGO : Timeline.NEVER)
-                != Timeline.NEVER;
+        return firstLossOf(query) <= time.now();
+    }
+
+    /** When that will be so, if the site stays silent and the others keep answering. */
+    public long sureAt(Query query) {
+        return hearsOthers() ? firstLossOf(query) : Timeline.NEVER;
+    }
+
+    private long firstLossOf(Query query) {
+        return Silences.firstLossOf(query, site -> deadAt(states.estate().siteIndex(site)));
     }
 
     private int silentReviewsOf(ResourceState state) {

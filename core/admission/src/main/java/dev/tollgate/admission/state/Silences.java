@@ -43,7 +43,16 @@ public final class Silences {
 
     /** A query that cannot do without a dead site gains nothing by the return of whatever fell silent since. */
     public long hopeEndsAt(Query query) {
-        return Math.min(hopeEndsAt, firstLossOf(query, site -> siteHopes.getOrDefault(site, Timeline.NEVER)));
+        return Math.min(hopeEndsAt, ownHopeOf(query));
+    }
+
+    /** Whether it cannot do without a site that is silent. */
+    public boolean cutsOff(Query query) {
+        return ownHopeOf(query) != Timeline.NEVER;
+    }
+
+    private long ownHopeOf(Query query) {
+        return firstLossOf(query, site -> siteHopes.getOrDefault(site, Timeline.NEVER));
     }
 
     /** Given when each site is lost: when the query has lost its result's site, or all that hold one of its inputs. */

@@ -88,6 +88,7 @@ class StallDetectorTest {
 
         reviewWhileBusy(hasAnswered ? 19 : 9);
         assertThat(stalls.needsADeadSite(query)).isFalse();
+        assertThat(stalls.sureAt(query)).isEqualTo(context.time().now() + PERIOD);
         reviewWhileBusy(1);
         assertThat(stalls.needsADeadSite(query)).isTrue();
         assertThat(stalls.needsADeadSite(Query.of("q", 1, List.of(Input.of(List.of("fra", "ams"), 1, 1)))))
