@@ -136,6 +136,8 @@ A node could instead leave out the queries that later ones have overtaken, with 
 
 The price is that every submit now asks for the notice, which costs the leader's node one entry in a map.
 
+`faults busy-site` has no query that needs the lost site in its surge, so it does not show this. One run at a load of 118, with a peak of 8,600 a second, **missed:** waits were not normal within 12 s. It lost no lease.
+
 ### On real machines again
 
 At d35d3b1f, with all of the above, the same loss took **12 s** in one run, against 14. The successor led 1.8 s after the loss, nodes answered 33,000 submits with 429 against 85,000, and no lease was lost.

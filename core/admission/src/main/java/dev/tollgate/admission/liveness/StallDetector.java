@@ -122,7 +122,8 @@ public final class StallDetector {
     }
 
     private long deadAt(int site) {
-        ResourceState state = site == Estate.NONE ? null : states.get(states.estate().compute(site));
+        ResourceState state =
+                site == Estate.NONE ? null : states.get(states.estate().compute(site));
         return state == null || state.reachable()
                 ? Timeline.NEVER
                 : time.now() + (REVIEWS_UNTIL_DOWN - silentReviewsOf(state)) * Parts.SWEEP_PERIOD;
