@@ -12,19 +12,20 @@ bin/tollgate replay --topology day/topology.json --trace day/trace.jsonl --repor
 The report is one self-contained HTML file. It compares Tollgate's refusals, admitted work and bill with the [policy](../docs/placement.md#policies)
 that is most like yours (`--today`, by default `local`). Where queries differ in `value`, it gives both the share of queries and the share of value that is refused.
 
-It names the causes of refusals, and replays a change for each of the six worst obstacles. The three that cut the refused value most are shown.
+It names the causes of refusals, and replays a change for each of the six worst obstacles. The three that cut the refused value most are shown, and of two that cut it equally, the cheaper first.
 Each change is replayed on the whole trace, so `what-if` gives the same figures for the same edit.
 
 | obstacle | change |
 | --- | --- |
-| A site, link, quota or budget | Room for the peak of what it held and refused, plus a quarter if queries competed for it. A smaller step is shown too, if it gains at least half as much. |
+| A site, link, quota or budget | Room for the peak of what it held and refused, plus a quarter if queries competed for it. A smaller step is shown too, if it gains at least half as much. A budget is sized only if the trace covers 23 hours. |
+| A tenant's `max_query_usd` or `max_lease_s` | The limit is removed. |
 | Idle cores that are guaranteed to other tenants | Each guarantee is lowered to the most that its tenant used, or to half of that. |
-| Any that passes with time | A 60 s wait, if the trace covers ten minutes. No query waits past the last arrival, since room would then come for nothing. The report gives the delay. |
+| Any that passes with time | A 60 s wait, if the trace covers ten minutes. Queries that get in only after the last arrival do not count towards its rank. The report gives the refusals both ways, and the delay. |
 
-If no change helps alone, it tries the enlargements together. A gain counts as chance if it is under 3% of the refused value, or under the square root of the sum of the refused values' squares.
+If no change helps alone, it tries the enlargements together. If queries are then too large for another limit, it names that too, and tries them all. A gain counts as chance if it is under 3% of the refused value, or under the square root of the sum of the refused values' squares.
 More than halving the refused value always counts.
 
-A report runs up to 25 replays side by side, with the trace in memory. If that takes too long, give it fewer days of the trace.
+A report runs up to 28 replays, most of them side by side, with the trace in memory. If that takes too long, give it fewer days of the trace.
 
 ## With deadlines
 
@@ -63,8 +64,9 @@ More `--rounds` or a shorter `--slot-s` tighten it. `--delay-s 2` also covers a 
 bin/tollgate advise --url URL --catalog catalog.json --disk-gb 50000 --out copies.json --catalog-out new.json
 ```
 
-This reads the cluster's topology and its last day of queries. `history --out trace.jsonl` saves those queries for `replay` and `what-if`. In that trace, a query arrives when it was decided, and a refused one runs for its `duration_s`.
-A query that was resized or moved is one line, which runs until its last replacement ends. An ID such as `q@b:1` becomes `q=1@b`, since a replay founds its cells anew.
+This reads the cluster's topology and its last day of queries. `history --out trace.jsonl` saves those queries for `replay` and `what-if`. In that trace, a query arrives when it was decided, and a refused one has used up its wait, and runs for its `duration_s`.
+A query that was resized or moved has a line for each admission, which replaces the one before and counts as a query. If a replay makes one wait, the later ones come as much later. A query that began before `--from` joins at its next resize, with only the data for which that was billed. A refused resize has a line too. It waits only until the next resize, which replaces it if a replay has admitted it.
+`runs_s` leaves out the messages and commits that a replay adds. A replay founds its cells anew, so an ID such as `q@b:1` becomes `q=1@b`, and a line's IDs get one `@SITE` if their homes would differ. A key that would pass 200 characters then ends in a digest.
 
 For [Spark](../docs/spark.md), name each folder as a table in the catalog, and give its `days`, since Spark's reads need a whole copy.
 
@@ -75,14 +77,18 @@ for keeping copies current, which takes at most a quarter of a link. So subtract
 
 - `copies`: each one's `table`, `site`, `days`, `route` for new data, and `effect`. All respect `allowed_sites`.
 - `dropped`: existing copies that are no longer worth their disk. Those that are read today stay, if they fit beside the chosen ones and do better. If the catalog's copies fit the disk and do better than those found, they all stay.
-- `today`, `predicted`: the share of value and of queries refused, work, and the bill, without and with the advice. For a trace of under 23 hours, the printed bill is the trace's own.
-  A longer one that begins and ends where one of its pauses would recur, by the day or the week, is taken to repeat after that pause. So two nights' jobs stand for two days.
+- `today`, `predicted`: the share of value and of queries refused, work, and the bill, without and with the advice. Unless the trace [bears a month](../docs/reports.md#figures-for-a-month), as `bears_month` says, the shares and the printed bill (`usd_over_trace`) are the trace's own, and the file's monthly figures only serve to compare.
+  A trace of 23 hours or more that begins and ends where one of its pauses would recur, by the day or the week, is taken to repeat after that pause. So two nights' jobs stand for two days.
+  With [deadlines](../docs/deadlines.md), a query that gives up or ends late counts as refused.
 - `fitted`: the result on the very reads that the copies were chosen for, which is too optimistic.
 
 ## How it chooses
 
 It replays the trace, and works out what each possible copy would have saved at the prices of the moment. It fills the disks greedily by saving per GB,
 less the cost of filling and updating the copy. Copies change prices, so it does this three times.
+
+A long trace is cut to slices of ten minutes from all hours and days, unless tenants have budgets, and a note says so. If the slices are wrong about a tenth of the bytes read from each table,
+a trace of up to a few hundred thousand queries is replayed whole instead, which takes longer. So is one in which queries of over five minutes, or resizes across slices, have a twentieth of the bytes or the work. A larger one of that kind is refused. A copy whose reads the slices miss stays whole, if it fits.
 
 `predicted` is cross-validated: each quarter of the trace is replayed with copies chosen from the other three. That cannot show a slow drift in traffic, so run `advise` again each month.
 

@@ -50,3 +50,25 @@ The router asks before admission and again after any wait, and shares an answer 
 - One probe for each table remains, as the router's own user, so that views are still routed well. If it fails, the statement goes ahead and the cluster decides.
 - Locations, `register_table` and pass-through functions need an administrator or an entry in the router's file.
 - A change of `allowed_sites` stops each cluster until it has the new file.
+
+## Why each thing is denied
+
+| denied | why, and what to do |
+| --- | --- |
+| Reading, changing or describing a table outside its allowed sites | Listings such as `information_schema` still show its name and columns. |
+| Using a table that `own_storage` lacks at a site where some other table is not allowed, or taking its rows there | It could be a [second name](../docs/trino-residency.md#second-names) for that table's files. |
+| Writing to a table that is allowed at a site where one of the statement's sources is not | Write to a name whose `allowed_sites` are within those of every source. This covers `INSERT`, `UPDATE`, `DELETE`, `MERGE`, `CREATE TABLE AS` and materialized views. |
+| Moving rows within a table whose shards differ in `allowed_sites`: `UPDATE`, and an `INSERT`, `MERGE` or `ANALYZE` that also reads it | A row could land in another shard. `DELETE`, and `INSERT` from other tables, are allowed. Only administrators may `optimize` it. |
+| Reading a restricted table beside a table, view or shard that is allowed at other sites, with dynamic filtering or a like pushdown on | Trino would send join keys or partition values to where the other is stored. See [below](../docs/trino-residency.md#dynamic-filtering). |
+| `DROP SCHEMA`, unless the cluster's site is allowed by every entry for that schema | Trino does not check the tables that `CASCADE` drops. |
+| `CALL rollback_to_snapshot`, unless the site is allowed by every table of the metastore | It does not check its table. Use `ALTER TABLE ... EXECUTE rollback_to_snapshot`. |
+| The session property `spatial_partitioning_table_name` | Trino reads that table with no check. |
+| Renaming a table, view or schema, or `LIKE ... INCLUDING PROPERTIES`, between names with different `allowed_sites` | Copy the rows instead. A schema whose tables differ cannot be renamed. |
+| A table or schema property that is not known to be safe, such as `external_location`, `location`, `data_location`, `extra_properties` and partition projection | It could give a restricted table's files a second name. Formats, partitioning, bucketing and sorting are allowed. Ask an administrator, or add it to `safe_properties`. |
+| A procedure that is not known to be safe, such as `register_table`, `register_partition`, `migrate` and `add_files` | Likewise. Upkeep such as `optimize`, `expire_snapshots`, `vacuum` and `sync_partition_metadata` is allowed. |
+| A connector's or stored function other than `table_changes` and `bucket`, such as `postgresql.system.query` | Trino cannot see what it reads. Add it to `safe_routines` or `pass_through_routines`. |
+| Any table of a catalog that `metastores` lacks, and `CREATE CATALOG` | The catalog could reach restricted tables. Add it to `metastores`. |
+| A schema or table name with characters other than `a-z`, `0-9`, `_` and `-`, in a metastore whose tables differ in `allowed_sites` | Some databases take `"pay "` or `"páy"` for `pay`. Give the table an entry of its own in the catalog, or an unusual schema its prefix. |
+| Anything that a later Trino checks and the plugin does not know | The denial names the check. |
+
+Sizes, copies and `sites` are not part of the rules. Neither is a table without `allowed_sites`, unless it is an exception to a restricted prefix or has an unusual name.
