@@ -56,3 +56,19 @@ Two million admissions at one site take 54 s in a heap of 512 MB, without the pa
 `./mvnw test -pl tools/audit -am -Dtest=AuditBenchmark -DargLine=-Xmx512m`. With them, `tollgate audit` took 52 s in a heap of
 256 MB for 374,131 decisions of the `day` workload and a record of 896 MB. Both ran on a 32-core Xeon with a load average
 above 40 from other work.
+
+## What it checks, in full
+
+1. **Capacity.** Reservations and loans stay within capacity, both in the histories and as the clients were told. Each placement obeys its query.
+   Tenants keep their guaranteed cores, and stay within their own and their parents' quotas and budgets over all cells, fenced ones too. A replaced query counts until an answer has shown its holder
+   the replacement, or its time has run out. A named holder's query counts until it is ended under a name, whoever else has ended it. A holder that resumes a query is not told to start beside an earlier one. `may_run` comes only with some `remaining_s`.
+2. **Durability.** Each ID has one decision, and every reply agrees with it. No read is stale, and none names a holder that an earlier reply had shown superseded.
+3. **Release.** No admission is released twice, no lease expires early, abandoned leases do expire, and none outlasts `max_run_s`.
+4. **Reachability.** No admission uses a site or link that was down throughout its request. This needs `--outages`.
+
+Bills count by their events' dates. Otherwise it trusts no server's clock: once a reply has shown a cell's event, every later request must see that event.
+`PlantedBugTest` and `TenantsTest` show it catching bugs against each promise.
+
+Decisions that a [restore](../docs/restore.md) lost are counted. The audit checks that such an ID gets no second decision, and never reads as undecided. It cannot check such an admission against any capacity.
+
+A false alarm can also come from records that lack an earlier holder's ending of a resumed query, or the resumes of a name that is used twice. The Java client works `may_run` out for itself, so its records do not show the server's.

@@ -53,3 +53,21 @@ The first generator caught neither in 200 seeds: it ran while the last check's l
 ## Not checked
 
 The simulation has no check that a leader's doubt ends once faults do.
+
+## How a cell knows the date
+
+One machine's date may be wrong, so a cell keeps an earliest and a latest possible date in its log. A day ends once the earliest has passed midnight.
+A bill counts in every day up to the latest. So doubt can delay a budget, but cannot give it out twice.
+
+| what the cell's leader hears | how it knows the date | effect on budgets |
+| --- | --- | --- |
+| More than half of the sites. | By their agents' dates. Up to half of all sites may be wrong. | None, if most agree. If they do not, the next row applies. |
+| Fewer sites, and the leader or a nearby agent has kept running. | By the time that monotonic clocks have counted since, give or take 1%. | After a day of this, the budget renews 15 to 30 minutes late, and the last bills before midnight count in both days. |
+| Fewer sites, and all of those processes have restarted. | Not at all. It goes on from the last date in its log. | Tenants can spend what is left of that day. Once most sites answer, those bills count in the present day too. |
+
+With two sites, both are needed for the first row. If one dies, the other's clocks carry the date on. A site whose date jumps by over a minute is known to be wrong, and the rest decide.
+
+- A query that `replaces` another gets no credit for data that may have moved by the latest date.
+
+A cell cannot carry bills over until most sites have answered it once, after its founding or an [upgrade](../docs/upgrades.md) to feature level 3. Until then, a bill
+that would be made while the day is in doubt is refused as `unreachable`.

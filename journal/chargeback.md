@@ -23,3 +23,8 @@ As an option, last month's report can be made again at last month's prices.
 ## Departments
 
 They are summed in the command, by today's parents. A team that has moved takes its past with it.
+
+## Core-hours past the plan
+
+- What a query uses past its plan is counted every 2 s, and spare every 5 to 60 s. Once the budget is spent, such a query's lease can no longer be extended, and its record has `preempted`.
+- It may thus run past the budget for one more `lease_s`, by what silent cells hold of the budget, and for as long as its owner is silent. That excess is taken from the next days. Set `max_lease_s` to bound it.

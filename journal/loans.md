@@ -79,3 +79,46 @@ silent can be used only up to the floats.
 
 The first version had six faults, all from inputs that came late. [simulation.md](simulation.md) has them. None was in the
 two counters.
+
+## The protocol
+
+A loan is two counters that only grow: `lent`, decided in the owner's log, and `returned`, decided in the borrower's until the loan lapses. Leaders gossip only
+committed totals, so lost, repeated or reordered messages do no harm. A message lists only the resources whose figures have changed since the last one that the receiver confirmed.
+A new leader, a silent cell and every cell after a topology change are sent all of them.
+
+While a resource's use keeps changing, gossip rounds it down, by at most about a sixth of what is free, and tells it again only when it leaves that band. It never rounds up, so no refusal rests on room that has been released.
+Figures are exact while a query waits for a loan of the resource, and a few seconds after its last change. Gossip goes to each cell ten times a second, and at once when a query waits for it.
+
+All that a placement lacks is asked for at once, and the owner serves requests in order. If two cells each hold part of what they need, a borrower gives way to the owner, or to an earlier borrower. The owner also lends about a fifth of its free capacity in advance, which
+spares most queries a round trip, and recalls that when it is needed.
+
+1. Every 5 s, and when a long lease has ended, the borrower asks for a new term. The request lists its pins.
+2. The owner logs the request and confirms it. The borrower counts the term from when it asked.
+3. The borrower logs the term, with what the nearest agents' clocks showed before it asked. Its next leader reads one of those clocks again, and so knows how much is left.
+4. The borrower promises no lease beyond the term until both cells have logged its pin. That adds a round trip to a long lease's admission, renewals and end.
+5. When a term runs out, the owner takes back all that is not pinned. The `loan` event then has a `lapse` number.
+6. The owner lends that cell nothing more until it has logged the lapse, and expired the leases that depended on it.
+
+When a resource [moves](../docs/cells.md#how-a-move-works), its new owner **cosigns** what is still borrowed from the old one. The borrower asks both for terms and pins, and promises only what both have granted.
+It then asks the old owner not to let that loan lapse. Once that is granted, the loan is **signed over**, and needs only the new owner's terms.
+
+[Spin models](../docs/simulation.md#spin-models) check the protocol, and [the tour](../docs/code-tour.md#a-loan) follows it through the code.
+
+## Kinds of resource
+
+| resource | lent ahead of need | lapses | usable while the owner is lost | after the borrower's fence, it is back |
+| --- | --- | --- | --- | --- |
+| a site or link | yes | yes | no | when its leases have run out |
+| a tenant's guaranteed cores | no | yes | no | likewise |
+| a quota | yes | all but the standing share | the standing share | likewise |
+| a budget | yes | once the day or month is over, all but the standing share | all that was borrowed, and in later periods the standing share | when the day or month is over |
+
+A site with guarantees is lent together with its guaranteed and shared cores, core for core. So a lost borrower keeps of a guarantee only what that tenant ran through it.
+While queries from before a change of guarantees hold more than their pools have, the owner keeps that much back from the shared cores, and then from the guarantees that were raised last.
+
+| cells | each other cell has, of an idle quota | the owner keeps |
+| --- | --- | --- |
+| 2 | half | half |
+| 3 | just under half | 1% or 2 cores, whichever is more |
+| 3, if the tenant has run at the owner lately | a third | a third |
+| N, from 4 | 1/N | 1/N |

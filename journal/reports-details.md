@@ -1,6 +1,6 @@
 # Reports, advice, replays and imports in detail
 
-The [manual](../docs/reports.md) says what a user needs. This has the rules behind its figures, as of 0.4.0.
+The [manual](../docs/reports.md) says what a user needs. This has the rules behind its figures.
 
 ## The replay report
 

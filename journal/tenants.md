@@ -64,3 +64,11 @@ Three alternating runs against bf2e603 on 32 cores whose host was busy: `bench p
 The contested rate is 1.3 times as high, though fewer than the intended fifth were refused. **Where all fits, it is about a tenth slower.** In a one-thread
 harness the leader's own time for a query rose from 4.3 to about 6 µs, spread over several new tables of live queries. Planning fallen drafts side by side again cut
 the contested time from about 15 to 11 µs. The flood did not saturate the new leader, so that row shows cheaper plans more than fairness. `FairnessTest` and `NoisyNeighbourIT` saturate it.
+
+## The thresholds for 429
+
+- **Planning time.** Each tenant has its own queue at a leader, and the one that has had least time goes next. A tenant gets 429 once a query of its own has queued for 750 ms,
+  if its queue alone takes that long to plan, or holds at least 500 inputs and half the mean. Once all queues hold over 2,500 inputs, half the mean is enough.
+- **Open requests and memory.** A tenant may hold eight times what remains free, so some is always left for others.
+- **An [overloaded](../docs/performance.md#overload) cell.** A node still forwards the queries of tenants with under half the mean number open, and until 1,000 are open, of those with under 200.
+  If more tenants have queries open than the cell answers in a second, and at least 500, any of them can get 429.

@@ -33,3 +33,13 @@ which gives pages with no state at the leader.
 
 We took the command's failure for the heap's doing. After the rewrite it still gave up after 35 s. Its loop waited for a 429, which the client
 never passes on: it retries until its patience ends, and then reports no status. The first report at that size takes 112 s.
+
+## How exact the hours are
+
+Spare counts when its site tells of it, within a minute. A killed agent loses what it has not told. A query that ends at a node other than the one that it asks for speeds is charged up to 2 s more.
+
+While a whole cell is down for over a minute, a lease counts only for its `lease_s`, since its holder must then stop. That figure is rounded down to two digits. The time that a restored backup lacks counts as such an outage.
+
+Once it knows the date, reports move that usage to its true time, to within about a minute and 1% of any time that only monotonic clocks measured.
+
+Usage stays undated if the cell's leader and its agents all restarted before the date was known. Those rows are in the one report that covers their latest possible time, so add them to a total, but not to a day. `history` leaves such queries out, and says how many.

@@ -280,3 +280,32 @@ These are paired differences, new less old, on seeds 2 and up and on those moved
 | `ocean` | 2 | -0.01 ± 0.02 | +0.03 ± 0.06 | +0.1 ± 0.1 |
 
 With a wait of 300 s, `facebook` refused 0.17 less on both seeds tried. We found no loss to mend, and fitted nothing to seed 1.
+
+## The rules in full
+
+A caller that has paused between its requests gets twice that pause on top, up to `lease_s`. Once it has gone on asking for as long as it had before the pause, the pause fades by half a second for each second.
+So a steady poller can miss a turn only in its first pause.
+
+1. The tenant with the lowest load goes first. Load is the work that it has running on what it waits for, with the waiting query's own, divided by that query's `value`. Work is cores times expected seconds.
+   If tenants have [weights](../docs/tenants.md#weights), those decide instead.
+2. A tenant moves up with each round of turns in which it gets none, so none starves. After one such round its value counts double, and after two, triple. A round counts only if somebody was asking for one of its queries.
+3. Within a tenant, or at equal loads, the highest `value` goes first. At equal values, the query that must start soonest goes first.
+
+A query that still does not fit is skipped. The offer ends after four failed plans, so a long line costs no more than a short one.
+After 32 failed plans in a row, a resource is offered for only four plans a second, and four more for each offer that is taken.
+Prices can fall without a release, so each query is also planned again every 1 to 21 s (less often in a long line), and when its wait ends.
+
+Held room is still used by these, through any cell:
+
+- waiting queries of higher value, and any query worth more than the hold may cost
+- waiting queries that are ahead in the line, until they have taken as many cores as the large one needs
+
+Room is held only while all of these are true. They are checked at each of the query's plans.
+
+- It can start before its wait is over, and can pay the prices that it will then meet.
+- The hold costs others at most 30 times the query's own value. The cost is the value of the queries that must end to make room, five times that on a link, plus what the hold has turned away so far.
+  So a query that must displace hundreds of small ones needs a higher `value`.
+- None of that room is held for a query of the same or a higher value.
+- It has no [deadline](../docs/deadlines.md), and is not [preemptible](../docs/preemption.md).
+
+A hold applies in all cells. The resource's owner judges it by every cell's queries there, and what any cell turns away counts toward its cost. It ends if the waiting query's cell falls silent.
