@@ -1,6 +1,6 @@
 # The Trino router in detail
 
-The [manual](../docs/trino.md) says what a user needs. This has the rules and numbers behind it, and how to run its tests.
+The [manual](../docs/trino.md) says what a user needs. This has the rules and numbers behind it.
 
 ## The router's own queries
 
@@ -50,13 +50,7 @@ Such a request also causes the router's own queries, and one of them shows in Tr
 
 ## The tests
 
-These run `examples/trino` with the real gateway and two Trino servers. `TrinoTrial` covers admission and failures, `TrinoSignInTrial` credentials, and `TrinoResidencyTrial` the rules for allowed sites.
-They need JDK 25, PostgreSQL, OpenSSL and curl, and download 1 GB.
-
-```sh
-TRINO_JAVA_HOME=/path/to/jdk-25 POSTGRES_BIN=/usr/lib/postgresql/15/bin \
-  ./mvnw verify -Ptrino -pl tools/cli -am -Dtest=none -DclusterTests.forks=1
-```
+`TrinoTrial` covers admission and failures, `TrinoSignInTrial` credentials, and `TrinoResidencyTrial` the rules for allowed sites. [The manual](../docs/trino.md#the-tests) has the command.
 
 ## Built-in table functions
 
