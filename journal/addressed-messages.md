@@ -58,3 +58,22 @@ So a sound cell stays stopped, and must be fenced, in two cases:
 ## Not covered
 
 Raft's own traffic already names its group and peer, and compares origins. An agent's roll call names its worker, which has no metrics and only logs a stray one. The test driver's notes to workers name no recipient. The hops between relays [name theirs in headers](bugs/bug-NEW530-hop-to-a-twin-cluster.md).
+
+## Where the IDs are kept
+
+`configure` and `up` give each new cluster a random `cluster_id`, which `GET /v1/topology` shows. A cell's **generation** is a
+random number that its first records set. Other nodes learn it from the cell's answers, and keep it in `NAME.seen.found`. What a node has not learnt yet is not compared.
+
+An upgraded cluster gets its ID once every node runs this release, and each node keeps that in `NAME.seen.found` too. If an override, a restore or a fence takes the level back, it rises again
+under the ID that the nodes have. If every log and every such file is lost, the cluster that you then start is a new one. To go back from it to a backup of the first, stop every node, and delete those files.
+
+A cluster that is started from a copy of another's files, as for a drill, has the same ID. So when a caller reports another log of a cell, a node believes that only once it has heard the same at an address
+in its own `peers`. A stray node of the copy therefore does not stop the first cluster. Never give the copy an address that the first cluster's files list.
+
+## A sound cell that 0.3.0 stopped
+
+Release 0.3.0 could stop a sound cell as outdated, when a machine with an old configuration sent it another cell's gossip. Upgrade every replica of every cell. The stopped
+cell asks the others how far they had seen its log come, and serves again within seconds if it has all of that. It stays stopped in these cases, and must be fenced:
+
+- A cell that stood when it stopped has been fenced since.
+- It took a checkpoint on the old release while it was stopped, which takes some hours, and either some cell is fenced or it has had eight elections since.

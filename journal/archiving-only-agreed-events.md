@@ -64,3 +64,10 @@ A wrong leader also answers from its own disk until its next upload, about 2 s l
 ## Tests
 
 `PartingTest.aPartedFollowerLeavesTheArchiveAloneAndKeepsItsOwnEvents`, `ArchiveTest.aCellThatRestartsDuringItsMigrationArchivesNothingUntilItHasComparedItsOldEvents`, and cases in `CellArchiveTest` and `FindingsTest`. Each failed without its rule.
+
+## The rules
+
+- The leader uploads only events that most voters have on their own disks. A replica that most of them contradict [is refilled](../docs/runbook.md#a-replica-whose-ledger-has-parted), even the leader. If two of three differ, uploads wait for the third.
+- A follower deletes a segment, or uploads one that the store has lost, only once its digest has matched the leader's beyond that segment.
+- No replica uploads a segment if the archive has other events under the same numbers. It keeps its copy, and names the object.
+- After an upgrade from 0.4.0, nothing is uploaded or deleted until the replicas have compared their whole history, at up to 5,000 events a second. `problems` has `archive_behind` meanwhile.

@@ -222,3 +222,12 @@ Losing both `sin` and `sjc` cuts `nrt` and `hkg` off from the rest. Their cell t
 
 These are the times to the next read on three idle sites from `up`. A leader that can send but not hear (`wan cut-link`) costs 2.6 to 4.3 s.
 A killed one costs 3.0 to 3.6 s if the replicas are 410 ms apart, and 12 s at 900 ms.
+
+## The timings of an election
+
+An election starts once a majority has lost the leader: at once if its port refuses connections, and otherwise after 1.1 s of silence. A
+leader that hears no majority for 2.5 s steps down. If most replicas have been slow to answer, it waits three round trips, up to 12 s. The replica at the first of the cell's `replica_sites` is the preferred leader, and takes over
+15 to 30 s after it has caught up, if it reaches a majority.
+
+A vote waits for two syncs of the voter's disk. So each election that follows a failed one is given twice as long, up to 16 times the usual 1 to 1.6 s.
+A replica that is handed the lead waits 8 times as long from the start. The leader admits nothing meanwhile, and gives up after 1.5 s, or up to 10 s if that replica's disk or link is slow.

@@ -59,3 +59,28 @@ count an earlier one again. A replica may come back under its host name at a new
 
 A cell asks for witnesses when all its replicas have just started, or when one is unsealed and none leads. `WitnessCall` says when it gives the silent ones up.
 A backup that is more than 64 elections old cannot be vouched for, so it is set aside like a foreign folder.
+
+## The exact rules for seals and witnesses
+
+A replica has left a folder only once it has been cleared to vote and store records on another. So if replicas boot before their volumes are mounted and
+just wait, the volumes stay sealed: stop each replica, mount its volume, and start it again.
+
+Releases before 0.3.0 kept no seal. So a folder of theirs, or a copy of one, counts as sealed unless another replica remembers that a later release has run under its name.
+
+A bad last record after a power loss may be a torn write or damage. Such a folder counts as sealed only if no other is unsealed.
+
+An unsealed folder may be of another history: a drill's, another cluster's, or one that an override gave up. Its replica keeps the records only if a sealed one knows
+who led their last term. Otherwise it moves them to `unproven-*`, which is for you to delete, and copies the cell's. That also happens to a backup that is more than 64 elections old, or that a release before 0.3.0 made.
+
+A node sees each commit that it relays an answer for, and asks about the rest every 10 s.
+
+When all its replicas have just started, or one is unsealed and none leads, a cell asks every other replica and agent. It gives the silent ones up only like this:
+
+| after | once it has heard |
+| --- | --- |
+| 2 s | a node that has seen it commit, and has run since |
+| 30 s | half of its own sites, with what they had stored |
+| 30 s | all the agents of its own sites |
+| 30 s | any agent, until an upgraded cell has reached feature level 2, since earlier releases stored nothing |
+
+Its own sites are those in `peers` that it does not know to be retired or another cell's. Those that it has inherited from a fenced cell may be counted or left out. It then serves, and stops if a node that knows more is heard later.

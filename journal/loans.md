@@ -102,7 +102,7 @@ spares most queries a round trip, and recalls that when it is needed.
 When a resource [moves](../docs/cells.md#how-a-move-works), its new owner **cosigns** what is still borrowed from the old one. The borrower asks both for terms and pins, and promises only what both have granted.
 It then asks the old owner not to let that loan lapse. Once that is granted, the loan is **signed over**, and needs only the new owner's terms.
 
-[Spin models](../docs/simulation.md#spin-models) check the protocol, and [the tour](../docs/code-tour.md#a-loan) follows it through the code.
+[Spin models](../docs/simulation.md#spin-models) check the protocol, and [the tour](../core/README.md#a-loan) follows it through the code.
 
 ## Kinds of resource
 

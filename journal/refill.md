@@ -61,3 +61,12 @@ a replica dies. With five replicas, at a load average of 55 to 130:
 | history | refill, with the cuts | bytes sent for each stored | disk afterwards | backup | restore | live heap | restart of the cell |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 10.3 GB | 96 s | 1.01 | 1.00 | 18.3 s | 4.3 s | 66 MB | 13 s |
+
+## How each kind of damage is repaired
+
+| damage | found | repair |
+| --- | --- | --- |
+| A checkpoint's ledger, or its list of segments or tables | At a start, before a checkpoint is signed, and in each copy and backup. Its history must reach its ledger with no hole. | The replica starts from the checkpoint before, or catches up from the others. |
+| A segment, index or table of the history | In the background, and as each block is read | It is replaced from another replica. A read that meets it first ends the replica, whose next start sets the checkpoint aside. |
+| The log | At a start, and in the background | At a start the log ends there, and the replica catches up. A running replica purges its log up to a new checkpoint. Damage in the file that is being written also costs an election. |
+| The term and vote | At a start | The term of the last record is taken. The folder stays sealed. |

@@ -23,3 +23,13 @@ a holder whose lease has just run out, but two replacements of one query would t
 The first version checked a site's health only for what it booked. A replacement that stayed where it was booked nothing,
 and was admitted at a site that had just lost its cores. `NoGuessing` found that in the simulation. Room that is taken over
 now gets the same last check as room that is booked.
+
+## A replacement's line
+
+With such credit, its `lease.line` has the `first` ID of the queries that paid, their `billed_usd` in all, the number of `replacements` so far, and the `sites` where the earlier ones could read. Only relays of 0.5.0 count by it.
+
+If a shrink does not fit a newer quota or guarantee, it is left out of that as the old query was.
+
+## Late figures
+
+A replaced query's `actual` is logged as a `report` event. The figures may come with a second `complete` under the same name, until the cell has seen 16,384 more completions of replaced queries without figures.

@@ -63,3 +63,16 @@ On real processes, DV1 parted a leader of 0.4.0 from both followers, and every n
 LE1 parted a follower, which was replaced during a rolling upgrade. It had led in between, while it still ran 0.4.0, and had answered 404 then. So only an upgrade with every node stopped keeps a parted replica from answering at all.
 
 **Cost in formats.** A snapshot has one more number, each poll carries a report, and `parted/` keeps a checkpoint until it is deleted.
+
+## Whose ledger wins
+
+A new leader answers nothing until a majority has its digest, which adds about two round trips to an election. Where ledgers differ, the first of these rules that applies picks the cell's:
+
+1. A follower that had agreed with the present leader gives way to it, since only the leader has answered clients since.
+2. A ledger that has refused admissions gives way to one that holds more of them.
+3. The ledger that most replicas have wins. If replicas that are down could change that, the cell waits for them. In a tie, the leader's wins.
+
+A leader that loses hands the lead over. A follower that loses does not stand for election, says so in `/health`, and copies the leader's ledger and history.
+It keeps its log and its vote meanwhile, so the cell goes on deciding. [The runbook](../docs/runbook.md#a-replica-whose-ledger-has-parted) says what to do afterwards.
+
+A leader that has not won this comparison changes no voters, since a newcomer could copy its ledger and then back it. The [archive](../docs/archive.md#how-it-works) takes only events that have been compared.

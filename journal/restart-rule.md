@@ -110,3 +110,14 @@ lost an appender also steps down. Ten runs of ten then passed, and so did three 
 
 `SoakTest` with 50 rounds of restarts, emptied and restored disks and cuts, seeds 2 and 3: 4,727 and 4,347 acknowledged
 decisions, none lost or changed.
+
+## Twins, and restarts during a growth
+
+If the longest log is on a replica that was still being added, which cannot be elected, the voters copy it first.
+
+If two processes have one replica's name, a replica listens only to the one at its configured address. The replicas also store which process started last, and never
+
+The leader adds the two new voters one at a time, once all five [files list five](../docs/runbook.md#changing-a-cells-replicas). Each checkpoint holds the voters at its
+position, so no crash, backup or refill can part them from the state. `testing/spin/check growth` checks the design.
+
+While a growth waits for a new replica, the voters restart as they did before it. Only if nobody leads do they wait for a new replica, and only for one that has been in touch with all of them.

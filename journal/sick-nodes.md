@@ -68,3 +68,15 @@ the successor's sensors are replaced, and it tells of no slowness, as one of 0.5
 - Slow networks and starved agents are not measured.
 - Space is what the file system reports. A disk that refuses writes while it reports room still ends its replica.
 - Renewals, completions and cancellations use the reserve up in the end.
+
+## Every rule for handing over
+
+A leader also makes way, if others are fit to lead, when its disk has synced nothing for 3 s, when it has applied nothing for 10 s, while one of its files is
+damaged, or for a minute after its own code has failed three times in a row. In the first two cases its `/health` says so, and it does not stand. A follower that is 1,024 entries or 16 MiB ahead of its disk holds the leader's entries back.
+
+A leader that is merely slow hands the lead over after 2.5 s, if a majority of the replicas is not slow. Slow means that its syncs, or its waits for a processor, take over four times
+as long as those of half the others, plus 50 ms or 30 ms. A leader whose disk is [nearly full](../docs/runbook.md#a-nearly-full-disk) hands over too. If a handover fails, the next goes to another follower after 6 s, and that wait doubles each time, up to about six minutes.
+A slow replica is not handed the lead back until it has been well for 30 s. That time doubles at each repeat, up to an hour.
+
+Replicas of 0.5.0 report no such timings. While a cell has one, a leader also hands over after about 10 s in which, three times in four, a sync took a quarter of a second or a sleeping thread woke 20 ms late.
+It then rests for at least two minutes.

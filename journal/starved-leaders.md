@@ -69,3 +69,8 @@ At 100,000 a second every query was decided, where 0.17% had got no decision bef
 - A move costs about half a second with no leader, and then [a cold successor](cold-code.md). So the cell still misses its p99, and near its peak by far.
 - Stolen time cannot be made on one machine, so only the model and made-up counters test that part.
 - The older rule is near its own limit: with other random noise, 4 of the 10 seeds of its test with equally slow replicas moved the lead.
+
+## Choosing the successor
+
+The successor is the first of the cell's `replica_sites` that can get at least 80% of what the best can. If it is starved within 10 s too, it keeps the lead for five minutes.
+The preferred replica does not get the lead back while the present load would starve it.
