@@ -143,3 +143,107 @@ Unless the program has its own handler, SIGTERM unwinds the main thread's blocks
 - If `run` is frozen, the watchdog slows the command to its floor. If the watchdog is killed, so is the command.
 - A paused command is resumed before it gets SIGTERM, and has full speed for its grace period.
   If `run` is killed or its login shell exits during a pause, the kernel sends the job SIGHUP, so use `nohup` for one that must outlive the shell.
+
+## Cut at feature level 5
+
+A second pass took these out of the manual. Where they differ from the sections above, they are the later.
+
+### A refusal's last 1.5 s
+
+From the end of `max_wait_s`, or of its tenant's `default_max_wait_s`, a query has 1.5 s for all this, so its decision comes within 2 s, if its caller [keeps asking](../docs/waiting.md#keep-asking). A refusal is final at `max_wait_s`,
+except in these cases, which come out of the same 1.5 s:
+
+| refusal | it waits | because |
+| --- | --- | --- |
+| Something has just fallen silent. | up to 1 s | It may be a hiccup or an election. |
+| The leader is new. | until it has led for 0.8 s | The completions that the election held up are still arriving. |
+| A resource or quota is full, and another cell's queries hold some of it. | up to 1 s | News of a release may be on its way. |
+| A site seems to have less free than the tenant's guarantee there. | up to 0.75 s | The site's figure may be older than the guarantee's. |
+| A budget is spent, and the day has just begun. | up to 0.75 s | Yesterday's bills go once every cell has begun the day. |
+
+A query is rejected for lack of room only on figures that the other cells sent after it arrived. If it would fit in what a late or silent cell holds,
+or its loan has not come in time, it is `unreachable`. If its placements keep falling through, as when other cells take the room first, and it still fits at the end, it gets 429 and stays undecided. A leader that hears of a later topology
+plans nothing until it has that one, for up to 1 s of the same 1.5 s.
+
+Once planning would take a tenth of the leader's thread, other threads do it, against a copy of the room. The leader checks that each plan still fits, and books it.
+A leader with 500 admissions a second or more, whose sites are far apart, also lets its inputs gather for up to 4 ms, and commits half as often. On a LAN it never does.
+
+Securing tries at most four plans, but for lost races with other cells.
+
+### Early probes, tours and hubs
+
+On an estate of up to 16 sites, an agent that is 25 ms or more from its leader starts **early probes** for a query whose data is in another cell, while it forwards the query. They count for that query alone. It does so for up to 10 queries a second.
+A busy leader sends probes on **tours**: agents pass one along up to 24 nearby sites, and the last answers for all. That adds at most about 50 ms to a wait. If a tour is lost, each of its sites and links is probed by itself.
+On a large estate, a cell of up to 32 sites that are a few milliseconds apart has a **hub**: the agent at the last of its replica sites that answers. Busy leaders send the hub what they need there.
+It probes for all of them in one round, which begins after their requests came, so a link is crossed once and not once for each cell. What a hub fails to reach is probed without it for a while.
+Between queries, each cell watches its own sites and links closely, and names the failing ones in gossip. It seldom probes those of others that it does not use.
+
+### A new leader
+
+It has [rehearsed](../docs/node.md) a leader's code. It keeps the cell's loans and the rest of their terms, and takes its prices, [bounds on the date](../docs/tenants.md#when-a-budget-renews) and what each tenant runs from the log. A leader logs those bounds every 10 s.
+
+### Subgraphs
+
+With 48 sites or more, a query is first planned in its **subgraph**: its copies, their neighbours, and routes from them to the result's site, to joined inputs and to cheap cores.
+Those routes come from shortest-path trees that a cell's planners share, and reprice every few seconds. The plan itself uses present prices and room, so an old tree can only make a placement dearer.
+
+No query is refused on its subgraph alone. Either a cut or the prices prove that the rest of the estate would not help, or the whole graph is searched.
+
+### What each feature level added
+
+| level | release | what it adds |
+| --- | --- | --- |
+| 0 | 0.1.0 | |
+| 1 | 0.2.0 | [Lapsing loans](../docs/loans.md), `replaces`, [new cells and moves](../docs/cells.md), and most limits for tenants. |
+| 2 | 0.3.0 | A lease can be [resumed](../docs/api.md#taking-a-lease-over), and a replaced query keeps its room. Loans outlive a change of leader or owner, and loans of budgets end with their period. |
+| 3 | 0.4.0 | Every message names its recipient. A replaced or resumed lease ends only when its holder says so, a caller ends it [under no name](../docs/api.md#ending-under-a-name), or its time runs out. A budget's day ends only by a logged proof of the date. Records can carry deadlines. |
+| 4 | 0.5.0 | A line of replacements counts once on a standing share. A moved resource's loans are signed over to its new owner, and a replacement that borrows no more keeps its pin. A lease of 0.2.0 gets its bill. Only a query's holder can end it by name. The ledger keeps a digest of its events, and a replaced query's figures. Versions jump after an override. |
+| 5 | this one | The history is kept in segments, and can move to an [archive](../docs/archive.md). Deadlines, preemption, nested tenants, over 1,000 tenants, limits on runs, usage by label, standbys and restored cells. A named holder keeps its room through another caller's ending. Messages and the log are packed, and gossip lists only what has changed. |
+
+A checkpoint from before level 4 does not say exactly how much of a quota's [standing share](../docs/loans.md#standing-shares-of-a-quota) was in use, if a replaced query still had its room. So for a lease that nearly filled the share,
+the old data may not show whether it outlasted a lapse of the loan. Every logged admission is kept, unless the old leader went on to admit or reject that ID again.
+
+After a [restore](../docs/runbook.md#backup-and-restore), versions jump by ten billion or more, so that no number is used twice. Below feature level 4 they first jump by about half a million. No change is possible before that, which takes an answer from every cell that is not fenced.
+
+### `run` and daemons
+
+On Linux, every daemon that the command starts becomes a child of `run`, and also inherits a mark in its unused limit on file locks (`ulimit -x`).
+If its process already has children, as after `work & exec tollgate run`, or is a container's first, `run` goes on in a child, to which that process passes its signals. So others' daemons are left alone.
+
+### Workers
+
+The agent asks its kernel about each worker's connection before it answers a probe, so a dead worker stops counting even when the agent is overloaded.
+A worker that has not heard from `load` for 1 s slows it to its reserved speed. Unlike relays, workers use no spare bandwidth beyond the speed that a query is given.
+
+### A new authority
+
+A node replaces each `mesh` connection that bears an old certificate, and opens the new one first.
+
+### The fault tests
+
+| to test | run |
+| --- | --- |
+| a little of everything | `tour`, `mix`, `mix-five` |
+| lost nodes, sites and regions | `leaders`, `agents`, `blackout`, `restarts`, `site-crashes`, `each-site`, `two-sites`, `standbys`, `lost-region` |
+| network cuts | `one-way`, `deaf-leader`, `region`, `continent` |
+| old, empty and torn disks | `disks`, `disks-five`, `five-replicas`, `gone-back` |
+| slow machines, full disks and damaged files | `slow-disks`, `sick-leaders`, `starved-leader`, `full-disks`, `damaged-files` |
+| an [archive](../docs/archive.md) that fails | `archive`, and from the repository's root `archive-s3`, which runs SeaweedFS |
+| wrong clocks | `clock-jumps`, `clock-rates` |
+| loans | `grab`, `lowered`, `lost-borrower`, `cut-borrower`, `lost-quota` |
+| lost and new cells | `fence`, `rebuilt`, `restored`, `added`, `moved-again` |
+| what a holder was promised | `unheard`, `moved-shrink`, `lapsed-lease`, `paused-owner` |
+| budgets, quotas and guarantees | `tenants`, `lost-spender`, `paused-budget`, `cut-quota`, `paused-pool`, `far-pool` |
+| floors and spare | `spare`, `borrowing` |
+| waits and recovery times | `calm`, `calm-regions`, `peak`, `failover` |
+| overload | `overload`, `flood`, `busy-leader`, `busy-site`, `busy-stop` |
+
+`tour`, `disks`, `slow-disks`, `damaged-files`, `clock-rates`, `grab` and `mix` always use three replicas, so that the cells have none to spare. `./mvnw verify` runs `tour` on six sites.
+
+The clients send a faster version of the `day` [workload](../docs/workloads.md), which fills the estate in seconds. They abandon leases, cancel early, send
+duplicates, and call deposed and cut-off nodes too. In `tenants` they also have budgets and guarantees, and replace running queries. Every scenario ends with the same checks:
+
+1. Nothing stays reserved.
+2. Every ID is read again, and submitted again if it has no decision.
+3. One query can take the whole of each site and link, but for guarantees, from another cell and from its owner.
+4. The audit finds no violation, and one release for each admission.

@@ -1,6 +1,6 @@
 # The Spark extension in detail
 
-The [manual](../docs/spark.md) says what a user needs. This has the rules and numbers behind it, as of 0.4.0, and the trials' options.
+The [manual](../docs/spark.md) says what a user needs. This has the rules and numbers behind it, and the trials' options. The path through the code, Copies, Stages, the comparison and the last section are as of feature level 5, and the rest as of 0.4.0.
 
 ## A statement's path through the code
 
@@ -11,12 +11,12 @@ The packages are in `integrations/spark`. Each imports only those below it: `fil
 | 1. What is not supported is refused, Spark's plan is wrapped, and a command's destination is checked. | `plan.AllowList`, `Rules`, `PlanRule`, `run.PlacedExec`, `write.Destinations` |
 | 2. Its subqueries and caches run first. | `run.Statement` |
 | 3. It is cut, or refused. | `plan.Cutter`, by the lists in `plan.Steps` and `plan.Summaries`, each step's `plan.Residency` and each scan's `plan.Listing` |
-| 4. The parts that are ready and fit together become a stage's inputs, and are admitted. | `run.QueryRun`, `run.StageSizes`, `run.Estimates`, `run.Widths`, `run.Demand`, `run.Admission` |
-| 5. Each part runs at its site, on the stage's cores. | `run.Stage`, `run.SiteJob`, `executors.Slots`, `executors.HeldTaskSet`, `executors.PinnedRdd` |
+| 4. The parts that are ready and fit together become a stage's inputs, and are admitted. | `run.QueryRun`, `run.Estimates`, `run.Demand`, `run.Forecast`, `run.Schedule`, `run.Admission`, `run.Room`, `run.Takeover` |
+| 5. Each part runs at its site, on the stage's cores. | `run.Stage`, `run.SiteJob`, `executors.Slots`, `executors.Urgency`, `executors.HeldTaskSet`, `executors.PinnedRdd`, `executors.TaskWatch` |
 | 6. Its rows are fetched as files. Steps 4 to 6 repeat until the last fragment is done. | `rows.RowFiles`, `relay.RelayClient`, `relay.Transfer`, `run.Scratch` |
 | 7. They are returned, or written. | `run.PlacedExec`, `write.FileWrite`, `write.IcebergWrite`, `run.HomeLease` |
 
-Jobs and reads that no plan makes are in `files`: `JobGate` sees every job before Spark's scheduler does, and `DriverReads` every source before Spark opens it.
+Jobs and reads that no plan makes are in `files`: `JobGate` sees every job before Spark's scheduler does, and `DriverReads` every source before Spark opens it. `Guests` has what a Thrift server's users may not do.
 
 To let another kind of step leave the driver's site, add it to a list in `Steps` and a line to `CutterTest`. `testing/spark/run safety` checks samples, residency, refused
 writes and cancellation with real Spark, and `testing/spark/run delta` checks Delta.
@@ -48,40 +48,54 @@ A scan through a relay gives the rows of a local one, or fails. It verifies Hado
 
 ## Copies
 
-Where a folder is kept at several sites, a scan reads another site's copy only if it has the bytes and the modification time that the driver sees when the statement runs.
-It fails if a file is missing there, differs, or changes while it is read, whatever `ignoreMissingFiles` says. So make copies with a tool that keeps times, such as `rsync -ac` or `distcp -pt`.
+Where a folder is kept at several sites, a scan reads another site's copy of a file only if it has the same SHA-256 as the one that the driver sees, and the same modification time to the millisecond.
+That holds for Delta's deletion vectors too. The scan fails if a file is missing there, differs, or changes while it is read, whatever `ignoreMissingFiles` says.
 The driver's own copy is read as plain Spark reads it, so there that setting can skip a file that was deleted after it was listed.
 
-The relays compare copies by SHA-256, so each site's relay must expose its copy. Each reads a file once for each version, and only the digest leaves the site. A folder with one copy needs no digest.
+So make copies with a tool that keeps times, such as `rsync -ac` or `distcp -pt`. Without `-c`, `rsync` skips a stale file of equal length and time.
 
-If the driver's site has no copy, the driver must find out which copy its mount shows. It can if the mount keeps inodes and change times, as NFS does.
-With any other mount, or with HDFS, the relays of all the copies must answer, and the statement is refused if copies of the listed time and size differ.
+Each site's relay [computes the digests](../docs/relay.md#versions-of-a-file), so the first scan of another copy reads each file whole at two sites. If the driver's site has no copy, the driver finds which one its mount shows by the inode and change time.
+Where the mount hides those, as FUSE does, or that copy's relay is lost, the scan fails unless every copy's relay answers and they agree.
+
+As in plain Spark, a DataFrame lists all its tables' files at its first action, or when its RDD is taken, and keeps them. An action that is refused counts too.
+
+The driver's own copy can lag too. So set `folder.NAME.primary` to a path at which the driver can list the copy that is written first, such as a mount of it or `hdfs://sin-nn/lake/shipments`.
+If `path` already leads to that copy on the driver, repeat it, and nothing more is listed.
+
+Otherwise the driver lists the primary before each scan, in the partitions or paths that Spark listed. It refuses the statement if any file's name, length or modification time differs, or if it cannot see the primary.
+For a Delta table it compares the log. `inputFiles`, `MSCK REPAIR` and RDDs of files are checked too. The primary has the folder's residency rules.
+
+A missing folder is judged by the mount in which it would be made. Only an executor at a site without a copy may simply lack it.
 
 ## Stages
 
-A statement runs in stages, and each is a query of its own, with an ID such as `alice:spark-UUID.2@fra`. It holds nothing between them.
+A statement is admitted once, and then runs in stages. Each is a query with an ID such as `alice:spark-UUID.2@fra`, and [replaces](../docs/api.md#moving-a-running-query) the one before.
 
 | stage | reserves |
 | --- | --- |
-| Run the fragments whose inputs are ready | Their cores, and the links on which they read. Unless it is [brief](#idle-cores), it takes at most half of each site, and leaves the rest to the next stage. |
-| Fetch their rows to the driver's site | Links alone, for the measured size. An output of up to 64 KB goes within the stage that made it. |
+| Run the fragments whose inputs are ready | Their cores, and the links on which they read. It takes at most half of each site, and leaves the rest to the next stage. |
+| Fetch their rows to the driver's site | Links, for the measured size. An output of up to 64 KB goes within the stage that made it. |
 | Write the rows to a table | Cores at the driver's site |
 
-So an idle estate runs a statement however many fragments it has. A stage that is too large for a quota is halved until it fits.
+Each also holds **room**: at least a core, or its floor, at each site that the later stages need. A later stage takes more if that is free at once, and otherwise runs in the room, so it does not queue behind new queries.
+It queues only if it has no room: after a fault, under a quota too small for it, or at a site that its subqueries did not read. A plan is judged after its subqueries have run, and is not refused then.
+
+An idle estate runs a statement however many fragments it has. A stage that is too large for a quota is halved until it fits.
+A stage without a deadline waits up to 3 s for cores beside its data. Then its query is rejected, and a second one may move the scan. No scan moves while its site is still admitting the application's other statements.
 A [draining](../docs/topology-changes.md) site's folders are read from another site.
-A stage that reads past its [allowance](../docs/relay.md#allowances) is admitted and billed again, for its whole files, and then for twice as much each time.
+A stage that reads past its [allowance](../docs/relay.md#allowances) is admitted and billed again, for its whole files, and then for twice as much each time. So is one whose relay restarts.
+A stage that reads through a relay is billed its margin and retries too, within `maxUsd`. If that is tight, a stage gets only what the later stages' quote leaves.
 
-A stage without a deadline first waits for cores beside its data: for 3 s, or half of its wait if that is less. That query is then rejected, and a second one lets Tollgate move the scan.
+Only the first stage can be refused for lack of room. A later one that must queue waits for room, a quota, a cheaper route or a budget's next period, for as long as it takes. The whole bill is
+quoted before the first, so `maxUsd` refuses a statement before it begins. One that has begun fails only if:
 
-Only the first stage can be refused for lack of room. The later ones wait for room, a quota, a cheaper route or a budget's next period, for as long as it takes. While one waits, the application holds back
-its tenant's new statements that need the same sites, for up to half of their `maxWaitSeconds`. The whole bill is quoted before the first, so `maxUsd` refuses a statement before it begins. One that has begun fails only if:
-
-- It cannot meet its [deadline](#deadlines).
+- It cannot meet its [deadline](../docs/spark.md#deadlines).
 - It turns out to cost more than `maxUsd` or a whole period's budget. A wrong estimate can cause that, and so can a dearer route for an earlier stage, or a stage that is placed again.
-- It loses its lease, or cannot reach Tollgate for 10 s while it waits for a stage. Its last try can come about a second before that.
+- It loses its lease, or cannot reach Tollgate for 10 s while it waits for a stage. Its last try can come about a second before that. An [overwrite](../docs/spark.md#writes) that has deleted its old rows waits for a new lease instead.
+- A file that it reads is missing, differs from its copy, or changes meanwhile.
 - The driver's site is lost, or one that held the only copy. After any other loss, unfinished fragments are placed again.
 
-A site is lost if its relay does not answer, if two of the statement's leases list it as down, or if it stays silent through a stage's two waits: 35 s.
+A site is lost if its relay does not answer, or, where the site has no Spark, if a read across it fails so. It is also lost if two of the statement's leases list it as down, or if it stays silent through a stage's two waits: 35 s.
 A read that breaks off goes on from where it broke, and tries for 6 s. It waits 30 s for a relay that is full.
 
 During a wait for an admission or a transfer, Spark's UI shows a job called "Waiting for Tollgate". It is there so
@@ -193,9 +207,29 @@ This runs Spark's own SQL tests and seeded random statements and DataFrame calls
 result or a clear refusal. It prints each difference, and counts those that were equal, were refused, and crossed sites. It also watches each executor for rows of restricted
 tables, and must catch a wrong result and a leak that it plants itself. Spark's tests under `udf`, `udaf` and `udtf` are left out, since they need Spark's own test runner.
 
-CI runs a part of it in `testing/spark/run short`, beside `safety`, `scheduling`, `sessions`, `leases` and `spare`. `stages` and `faults` have longer cases. With a whole distribution of Spark at `SPARK_HOME`,
+CI runs a part of it in `testing/spark/run short`, beside `safety`, `scheduling`, `sessions`, `leases`, `kryo`, `spare` and `speeds`, and runs `iceberg-short`. `stages`, `faults` and `spare-faults` have longer cases. With a whole distribution of Spark at `SPARK_HOME`,
 `testing/spark/run thrift` checks a real Thrift server.
 
 ## Iceberg's file access
 
 `S3FileIO` is refused because it has one endpoint for all buckets.
+
+## Further rules and reasons
+
+- **A statement that cannot end in time is refused at once.** The driver adds up the work that is due before it at each site, with a margin of half. It also refuses one that would make an admitted statement late,
+and batch whose time would go to a stream of far more valuable statements. These refusals are not in Tollgate's history. With nothing in its way, a statement is refused only if its earlier runs needed twice its time of all cores.
+- **A free slot goes to the earliest deadline,** after any statement that has none. A statement may also use the cores of its tenant's statements that are due later. Together they start no more tasks than the cores that others have not reserved. With the fair scheduler, all these run in the default pool.
+- **Its scans stay at their data.** They move only if that gives a floor which their own site has not given within half of the stage's slack, or by `maxWaitSeconds`. A `maxWaitSeconds` of 0 means as long as the deadline allows.
+
+For deadlines, it learns how long each step keeps the slots of each site, round trips included, and scales a new step by how slow its site has been. `testing/spark/run sizes` shows how far off the estimates are.
+
+So that a write which loses its lease changes nothing, the extension uses version 1 of Hadoop's commit algorithm, and refuses a write whose own options name another.
+
+MLlib's `overwrite().save` deletes the old model before any admission, so it is refused if the path holds anything. Save to a new path, and then delete the old model.
+Each part of a model is a write of its own. If a later part is refused, delete the unfinished folder before you save there again.
+
+Delta lists the files of a `SHALLOW CLONE` with no relay. Parquet footers, `CONVERT TO DELTA` and `ANALYZE TABLE` all expose each column's least and greatest value, which is why residency covers them. Of a group's keys, only those that the statement names leave. Those that Spark adds stay.
+
+With `aggregatesMayLeave`, each process at a forbidden site tries to open the first file that it finds, and reads none of its bytes. Any driver deletes another's scratch folders once they have not changed for 7 days. A live driver touches those at its own site every hour. Rows that are gone from another site when a statement comes to fetch them are made again.
+
+`testing/spark/run overload` sends 5 queries a second over 10 Mbit/s links for two minutes, and counts those done within 15 s. It sets `spare_up_to: 0`, so plain Spark wins there while links are not overloaded.
