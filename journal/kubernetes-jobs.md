@@ -28,6 +28,9 @@ The least obvious is that a waiting query may be cancelled only after the Job ha
 
 ## Figures
 
+`testing/kubernetes/trial` ran its 1,000 Jobs in 405 s, through three kills and a freeze of the leading controller and three kills of a cell's leader. For the last third two controllers led at once, and the second was first to resume 348 Jobs.
+Each pod ran once, and every site reached its cores and GPUs and never passed them.
+
 `testing/kubernetes/trial backlog`, one run. All processes shared three cores of a machine that others kept busy, so these are upper bounds. 10,000 Jobs waited for one site, and each row is 30 turns.
 
 | leader | a pod's end to its release | the release to the next pod's start | in all |
@@ -44,7 +47,10 @@ The trial raises the controller manager's rate to 500 calls a second. At its def
 
 - The Java client cancelled a preempted query by itself, which would have freed its memory and GPUs while its pods still ran. `withCancelStopped(false)` leaves that to the caller.
 - With the API server killed, an idle controller's metrics showed nothing, since only the election made calls. Those now count as failures.
-- After a long loss of the API server, the other copy won the election, saw a deadline in the past, and suspended a Job whose lease the old leader had kept. A new leader now gives its first renewal a second.
+- After a long loss of the API server, a pod was stopped and started again. The first guess was that a new leader had suspended the Job on seeing a past deadline, so it now gives its first renewal a second. The pod was restarted all the same.
+  The controller manager's log showed why: it had seen the deadline pass, deleted the pod as soon as it could, lost its verdict to the controller's extension, and retried the pod under the same lease.
+  The test had allowed for either side winning, but not for both. Never extending a past deadline would fail Jobs that can be saved, so the test now checks that retry, and another checks the rescue with no restart.
+- A leader judged a lease's time by its own `--outage`, so raising that [restarted running Jobs](bugs/bug-NEW3620-a-longer-outage-restarts-jobs.md).
 
 ## What stands in the way
 

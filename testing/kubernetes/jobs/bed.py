@@ -89,7 +89,7 @@ class Copy:
             f"--url={','.join(bed.url(agent) for agent in bed.named(role='agent'))}",
             f"--sites={','.join(CELLS)}",
             "--relay=fra=https://fra-relay.example:7400",
-            f"--outage={OUTAGE_S}",
+            f"--outage={bed.outage_s}",
             f"--metrics=127.0.0.1:{self.port}",
             *self.options,
         )
@@ -117,6 +117,7 @@ class Bed(Local):
     def __init__(self, programs: Path) -> None:
         super().__init__()
         self.plane = ControlPlane(self, programs)
+        self.outage_s = OUTAGE_S
         self.expected: dict[str, Expected] = {}
         self.cancelled_by_hand: set[str] = set()
         self.metrics_ports = itertools.count(self.ports(8))

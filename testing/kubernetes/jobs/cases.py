@@ -7,6 +7,7 @@ import signal
 import time
 
 from bed import FOREVER, OUTAGE_S, Bed, expect, manifest, path_of
+from checker import Run
 from crowd import kill_the_controller
 from kubelets import path_of as path_of_pod
 from rig.api import Json
@@ -255,17 +256,41 @@ def the_leader_stays_while_the_api_server_is_away(bed: Bed) -> None:
     bed.completes(bed.create(manifest("after-the-outage")))
 
 
-def a_lease_outlasts_a_long_loss_of_the_api_server(bed: Bed) -> None:
-    """Nothing can stop the pod meanwhile. Afterwards the controller and the Job's deadline race, and either may win."""
-    job = bed.create(manifest("unstoppable", 8, FOREVER), 0, 1)
-    run = bed.started(job)
+def lose_the_api_server_for_longer_than_a_lease(bed: Bed, run: Run) -> None:
     bed.plane.api_server.kill()
     assert not until(lambda: not bed.get(f"/v1/queries/{run.query}")["may_run"], 70), "its lease ended"
+    assert run.outcome == "running"
     bed.plane.start_api_server()
+
+
+def a_job_outlasts_a_long_loss_of_the_control_plane(bed: Bed) -> None:
+    """A controller manager that holds elections exits with the API server, and is back some time after it."""
+    job = bed.create(manifest("rescued", 8, FOREVER))
+    run = bed.started(job)
+    bed.plane.manager.kill()
+    deadline_s = bed.plane.sure("GET", path_of(job))["spec"]["activeDeadlineSeconds"]
+    lose_the_api_server_for_longer_than_a_lease(bed, run)
+    expect(lambda: bed.plane.sure("GET", path_of(job))["spec"]["activeDeadlineSeconds"] > deadline_s + 40, "extension")
+    bed.plane.start_manager()
+    bed.completes(bed.create(manifest("after-the-rescue")))
+    bed.kubelets.finish(run)
+    bed.completes(job)
+
+
+def a_lease_outlasts_a_long_loss_of_the_api_server(bed: Bed) -> None:
+    """The controller manager lives on, and sees the deadline pass. It deletes the pod as soon as it can.
+
+    If the controller's extension then comes before its verdict, it retries that pod instead of failing the Job.
+    """
+    job = bed.create(manifest("unstoppable", 8, FOREVER), 0, 2)
+    run = bed.started(job)
+    lose_the_api_server_for_longer_than_a_lease(bed, run)
     bed.completes(bed.create(manifest("after-the-long-outage")))
-    print(f"  The pod is {run.outcome}, and the Job has {bed.conditions(job)}.")
     bed.delete(job)
     bed.gone(job)
+    for retry in bed.kubelets.of(job)[1:]:
+        assert (run.outcome, run.query) == ("stopped", retry.query), (run, retry)
+        assert run.end < retry.start, (run, retry)
 
 
 def edits_that_no_policy_stops_keep_the_promises(bed: Bed) -> None:
@@ -341,6 +366,21 @@ def preemptible_work_is_taken_over(bed: Bed) -> None:
     bed.completes(job)
 
 
+def a_change_of_the_outage_restarts_nothing(bed: Bed) -> None:
+    job = bed.create(manifest("older", 8, FOREVER))
+    run = bed.started(job)
+    for outage_s in (100 * OUTAGE_S, OUTAGE_S):
+        bed.outage_s = outage_s
+        killed = [copy.process for copy in bed.copies]
+        for process in killed:
+            process.kill()
+            process.wait()
+        bed.leading_copy()
+        assert not until(lambda: run.outcome != "running", 5), f"it was stopped with --outage={bed.outage_s}"
+    bed.kubelets.finish(run)
+    bed.completes(job)
+
+
 def a_job_that_waits_in_a_lost_cell_asks_another(bed: Bed) -> None:
     blocker = bed.create(manifest("at-fra", WHOLE_SITE, FOREVER, at="fra"))
     bed.started(blocker)
@@ -372,10 +412,12 @@ ALL = (
     a_job_that_would_be_late_is_not_started,
     a_namespace_has_its_tenants_limits,
     preemptible_work_is_taken_over,
+    a_change_of_the_outage_restarts_nothing,
     a_job_that_waits_in_a_lost_cell_asks_another,
     a_cancelled_query_is_queued_again,
     edits_that_no_policy_stops_keep_the_promises,
     the_leader_stays_while_the_api_server_is_away,
+    a_job_outlasts_a_long_loss_of_the_control_plane,
     a_lease_outlasts_a_long_loss_of_the_api_server,
     a_job_whose_cell_is_lost_is_suspended_in_time_and_moves,
 )

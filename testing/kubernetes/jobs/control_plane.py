@@ -15,6 +15,7 @@ from rig.verdict import need, until
 from rig.workspace import Workspace
 
 CONTROLLERS = "job,garbagecollector,serviceaccount,ttl-after-finished,validatingadmissionpolicy-status-controller"
+ALONE = ("--leader-elect=false", "--secure-port=0")
 # By default they make 20 and 50 calls a second, which would be all that a trial measured.
 RATE = ("--kube-api-qps=500", "--kube-api-burst=1000")
 
@@ -56,9 +57,12 @@ class ControlPlane:
             ["openssl", "genrsa", "-out", self.work.folder / "accounts.key"], check=True, capture_output=True
         )
         self.start_api_server()
-        own = (f"--kubeconfig={self.kubeconfig}", "--leader-elect=false", "--secure-port=0", *RATE)
-        self.spawn("kube-controller-manager", *own, f"--controllers={CONTROLLERS}")
-        self.spawn("kube-scheduler", *own)
+        self.start_manager()
+        self.spawn("kube-scheduler", f"--kubeconfig={self.kubeconfig}", *ALONE, *RATE)
+
+    def start_manager(self) -> None:
+        options = (f"--kubeconfig={self.kubeconfig}", f"--controllers={CONTROLLERS}", *ALONE, *RATE)
+        self.manager = self.spawn("kube-controller-manager", *options)
 
     def start_api_server(self) -> None:
         key = self.work.folder / "accounts.key"

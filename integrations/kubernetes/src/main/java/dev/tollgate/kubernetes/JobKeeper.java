@@ -276,6 +276,7 @@ final class JobKeeper {
                 asked.pods(),
                 asked.pod(),
                 admitted.placement().rigid(),
+                around.settings().outageS(),
                 job.getSpec().getActiveDeadlineSeconds(),
                 null,
                 null);
@@ -421,7 +422,8 @@ final class JobKeeper {
     }
 
     private Timing timing(Job job) {
-        return new Timing(around.settings().outageS(), Jobs.graceS(job));
+        Admission admission = state.admission();
+        return new Timing(admission == null ? around.settings().outageS() : admission.outageS(), Jobs.graceS(job));
     }
 
     private static double remainingS(Reservation lease) {
