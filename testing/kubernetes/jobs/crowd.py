@@ -21,6 +21,7 @@ def job_of(number: int, dice: random.Random) -> Json:
         value=dice.choice((1, 10, 1000)),
         inputs=f"[{{sites: [{site}], gb: {dice.choice((0, 0.1, 2))}}}]",
     )
+    job["metadata"]["labels"]["crowd"] = "true"
     pods = dice.choice((1, 1, 1, 2, 3))
     job["spec"] |= {
         "parallelism": pods,
@@ -110,7 +111,7 @@ def run(bed: Bed, count: int, faults: tuple[Callable[[Bed], None], ...]) -> None
             until(lambda: rival.metric(admitted), 0.5, 0.1)
     assert rival.metric(admitted), "the second leader admitted nothing"
     for tenant in TENANTS:
-        path = f"/apis/batch/v1/namespaces/{tenant}/jobs"
+        path = f"/apis/batch/v1/namespaces/{tenant}/jobs?labelSelector=crowd"
         expect(lambda path=path: not bed.plane.sure("GET", path)["items"], f"removal of the Jobs of {tenant}")
     print(f"  The second leader was the first to resume {rival.metric(admitted):.0f} Jobs.")
     rival.stop()
