@@ -50,7 +50,7 @@ The trial raises the controller manager's rate to 500 calls a second. At its def
 - After a long loss of the API server, a pod was stopped and started again. The first guess was that a new leader had suspended the Job on seeing a past deadline, so it now gives its first renewal a second. The pod was restarted all the same.
   The controller manager's log showed why: it had seen the deadline pass, deleted the pod as soon as it could, lost its verdict to the controller's extension, and retried the pod under the same lease.
   The test had allowed for either side winning, but not for both. Never extending a past deadline would fail Jobs that can be saved, so the test now checks that retry, and another checks the rescue with no restart.
-- A leader judged a lease's time by its own `--outage`, so raising that [restarted running Jobs](bugs/bug-NEW3620-a-longer-outage-restarts-jobs.md).
+- A leader judged a lease's time by its own `--outage`, so raising that [restarted running Jobs](bugs/bug-NEW3760-a-longer-outage-restarts-jobs.md).
 
 ## What stands in the way
 

@@ -25,6 +25,7 @@ TENANTS = ("etl", "ml")
 LIMITED = [
     {"name": "brief", "max_lease_s": 10},
     {"name": "timed", "max_run_s": 5},
+    {"name": "capped", "max_run_s": 20},
     {"name": "single", "max_running": 1},
 ]
 FOREVER = 1e6

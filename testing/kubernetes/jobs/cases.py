@@ -357,6 +357,28 @@ def a_namespace_has_its_tenants_limits(bed: Bed) -> None:
     assert bed.completes(second)[0].start > run.end
 
 
+def a_job_fails_at_its_tenants_max_run(bed: Bed) -> None:
+    bed.add_namespace("capped")
+    within = bed.create(manifest("within", run_s=4, tenant="capped"))
+    beyond = bed.create(behaving(manifest("beyond", run_s=FOREVER, tenant="capped"), stop_s=FOREVER), 0, 1)
+    bed.completes(within)
+    bed.told(beyond, "Stopped", "max_run_s")
+    assert expect(lambda: bed.conditions(beyond).get("Failed"), "failure") == "DeadlineExceeded"
+
+
+def a_stopped_work_queue_is_told_that_it_is_over(bed: Bed) -> None:
+    job = manifest("queue", run_s=FOREVER)
+    job["spec"]["parallelism"] = 2
+    job = bed.create(job, 1, 2)
+    last = bed.started(job, 2)
+    bed.kubelets.finish(bed.started(job))
+    expect(lambda: bed.plane.sure("GET", path_of(job))["status"].get("succeeded"), "count of the success")
+    bed.cancelled_by_hand.add(last.query)
+    bed.post(last.query, "cancel")
+    bed.told(job, "Stopped", "counts it as complete")
+    bed.completes(job)
+
+
 def preemptible_work_is_taken_over(bed: Bed) -> None:
     job = bed.create(manifest("spare-too", 8, FOREVER, preemptible="true"))
     run = bed.started(job)
@@ -411,6 +433,8 @@ ALL = (
     a_jobs_own_deadline_holds,
     a_job_that_would_be_late_is_not_started,
     a_namespace_has_its_tenants_limits,
+    a_job_fails_at_its_tenants_max_run,
+    a_stopped_work_queue_is_told_that_it_is_over,
     preemptible_work_is_taken_over,
     a_change_of_the_outage_restarts_nothing,
     a_job_that_waits_in_a_lost_cell_asks_another,

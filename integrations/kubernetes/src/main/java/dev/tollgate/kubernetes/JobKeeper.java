@@ -245,7 +245,7 @@ final class JobKeeper {
             fail(job, passes ? Reason.WAITING : Reason.REFUSED, why, passes ? AFTER_REJECTION : AFTER_REFUSAL);
         } else if (!decided.mayRun() || asked.isOverdue(state, Jobs.ageS(job, now()))) {
             nextAttempt(job);
-        } else if (timing(job).isRunningOut(remainingS(decided))) {
+        } else if (cannotStart(job, maxRunS(job), decided)) {
             fail(job, Reason.REFUSED, "Its lease is too short for its pods to stop in. See max_run_s.", AFTER_FAULT);
         } else {
             resume(job, decided, asked);
@@ -277,6 +277,7 @@ final class JobKeeper {
                 asked.pod(),
                 admitted.placement().rigid(),
                 around.settings().outageS(),
+                maxRunS(job),
                 job.getSpec().getActiveDeadlineSeconds(),
                 null,
                 null);
@@ -298,12 +299,13 @@ final class JobKeeper {
         List<Pod> pods = around.watchedPods().apply(job);
         Claim held = keep(admission);
         Reservation lease = held.reservation();
-        String why = whyToStop(job, held);
         Instant since = Jobs.runningSince(job);
+        double ranS = since == null ? 0 : Duration.between(since, now()).toMillis() / 1e3;
+        boolean nearsLimit = timing(job).nearsLimit(admission.maxRunS(), ranS);
+        String why = whyToStop(job, admission, held, nearsLimit);
         if (why != null) {
             stop(job, state, admission, why);
         } else if (since != null && !held.isFresh()) {
-            double ranS = Duration.between(since, now()).toMillis() / 1e3;
             Long deadlineS = admission.deadlineS();
             if (deadlineS != null && !deadlineS.equals(job.getSpec().getActiveDeadlineSeconds())) {
                 deadlineS = null;
@@ -314,15 +316,16 @@ final class JobKeeper {
                 save(job, state.with(admission.withDeadlineS(safeS)));
             } else if (deadlineS != null
                     && deadlineS != ownS
+                    && !nearsLimit
                     && deadlineS - ranS <= timing(job).noticeS()) {
                 stop(job, state, admission, "Its lease could not be renewed in time.");
-            } else if (lease != null) {
+            } else if (lease != null && !timing(job).isTooShort(remainingS(lease))) {
                 startPods(job, admission, lease, pods);
             }
         }
     }
 
-    private @Nullable String whyToStop(Job job, Claim held) {
+    private @Nullable String whyToStop(Job job, Admission admission, Claim held, boolean nearsLimit) {
         Reservation lease = held.reservation();
         if (!Jobs.isManaged(job) || Jobs.isSuspended(job)) {
             return "It was suspended by hand, or lost its label.";
@@ -339,7 +342,21 @@ final class JobKeeper {
                                     : "The lease has ended: "
                                             + last.state().name().toLowerCase(Locale.ROOT) + ".");
         }
-        return timing(job).isRunningOut(remainingS(lease)) ? "Its lease could not be renewed in time." : null;
+        boolean late = admission.deadlineS() == null
+                ? cannotStart(job, admission.maxRunS(), lease)
+                : !nearsLimit && timing(job).isRunningOut(remainingS(lease));
+        return late ? "Its lease could not be renewed in time." : null;
+    }
+
+    private boolean cannotStart(Job job, @Nullable Double maxRunS, Reservation lease) {
+        Timing timing = timing(job);
+        return timing.nearsLimit(maxRunS, 0)
+                ? timing.isTooShort(remainingS(lease))
+                : timing.isRunningOut(remainingS(lease));
+    }
+
+    private @Nullable Double maxRunS(Job job) {
+        return around.topology().maxRunS(job.getMetadata().getNamespace());
     }
 
     private void startPods(Job job, Admission admission, Reservation lease, List<Pod> watched) {
@@ -360,7 +377,7 @@ final class JobKeeper {
 
     private void stop(Job job, JobState from, Admission admission, String why) {
         save(job, from.with(admission.stoppedFor(why)));
-        teller.tell(Reason.STOPPED, why + " It is queued again once its pods have gone.");
+        teller.tell(Reason.STOPPED, why + " " + Jobs.fateIfSuspended(job));
     }
 
     private void drain(Job job, Admission admission) {
@@ -372,7 +389,12 @@ final class JobKeeper {
                 release = held.end(Jobs.hasFinished(job));
                 var unused = release.thenRun(wake);
                 if (Jobs.hasMissedDeadline(job) && !Objects.equals(admission.deadlineS(), admission.ownDeadlineS())) {
-                    teller.tell(Reason.STOPPED, "Kubernetes stopped it, since its lease was not extended in time.");
+                    long ranS = requireNonNullElse(admission.deadlineS(), 0L);
+                    teller.tell(
+                            Reason.STOPPED,
+                            timing(job).nearsLimit(admission.maxRunS(), (double) ranS)
+                                    ? "Its pods had to have gone within its tenant's max_run_s."
+                                    : "Kubernetes stopped it, since its lease was not extended in time.");
                 }
             } else {
                 renewIfLost(held, admission);

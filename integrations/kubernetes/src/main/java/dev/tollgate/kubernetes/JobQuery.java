@@ -88,7 +88,7 @@ record JobQuery(Query query, int pods, PodSize pod) {
     /** Tollgate counts a deadline from when it was asked, which may be long after the attempt began. */
     boolean isOverdue(JobState state, long ageS) {
         Double withinS = query.finishWithinS();
-        return withinS != null && ageS - state.queuedAfterS() > withinS;
+        return withinS != null && ageS - state.queuedAfterS() + query.durationS() > withinS;
     }
 
     /** A deadline counts from the Job's creation, however often it is queued. */

@@ -26,6 +26,7 @@ record JobState(
     /**
      * @param pods how many of that size may run at once
      * @param outageS the setting that its lease was sized for, which a later leader may not have
+     * @param maxRunS its tenant's limit at its admission
      * @param ownDeadlineS the activeDeadlineSeconds that the Job's author gave
      * @param deadlineS the one that the controller last wrote in its place
      * @param stopping why the Job was suspended, or null while it may run
@@ -37,15 +38,16 @@ record JobState(
             PodSize pod,
             boolean preemptible,
             int outageS,
+            @Nullable Double maxRunS,
             @Nullable Long ownDeadlineS,
             @Nullable Long deadlineS,
             @Nullable String stopping) {
         Admission withDeadlineS(long other) {
-            return new Admission(id, site, pods, pod, preemptible, outageS, ownDeadlineS, other, stopping);
+            return new Admission(id, site, pods, pod, preemptible, outageS, maxRunS, ownDeadlineS, other, stopping);
         }
 
         Admission stoppedFor(String why) {
-            return new Admission(id, site, pods, pod, preemptible, outageS, ownDeadlineS, null, why);
+            return new Admission(id, site, pods, pod, preemptible, outageS, maxRunS, ownDeadlineS, null, why);
         }
     }
 

@@ -68,9 +68,17 @@ final class Jobs {
     static int podsAtOnce(Job job) {
         int parallelism = requireNonNullElse(job.getSpec().getParallelism(), 1);
         Integer completions = job.getSpec().getCompletions();
-        int succeeded =
-                job.getStatus() == null ? 0 : requireNonNullElse(job.getStatus().getSucceeded(), 0);
-        return completions == null ? parallelism : Math.min(parallelism, Math.max(1, completions - succeeded));
+        return completions == null ? parallelism : Math.min(parallelism, Math.max(1, completions - succeeded(job)));
+    }
+
+    static String fateIfSuspended(Job job) {
+        return job.getSpec().getCompletions() == null && succeeded(job) > 0
+                ? "It has no spec.completions and a pod has succeeded, so Kubernetes counts it as complete."
+                : "It is queued again once its pods have gone.";
+    }
+
+    private static int succeeded(Job job) {
+        return job.getStatus() == null ? 0 : requireNonNullElse(job.getStatus().getSucceeded(), 0);
     }
 
     static boolean isGated(PodSpec pod) {

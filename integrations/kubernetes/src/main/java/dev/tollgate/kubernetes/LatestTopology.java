@@ -2,13 +2,16 @@ package dev.tollgate.kubernetes;
 
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.NamedResources;
+import dev.tollgate.model.TenantTree;
 import dev.tollgate.model.TopologyView;
 import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /** What Jobs' queries depend on in Tollgate's topology. */
 final class LatestTopology {
     private final TollgateClient tollgate;
     private volatile long version = -1;
+    private volatile TenantTree tenants = TenantTree.EMPTY;
     private volatile boolean countsMemory;
     private volatile String whyUnknown = "Tollgate has not answered yet.";
 
@@ -30,6 +33,7 @@ final class LatestTopology {
         }
         countsMemory = view.topology().sites().stream()
                 .anyMatch(site -> site.resources().containsKey(NamedResources.MEMORY_GB));
+        tenants = new TenantTree(view.topology());
         version = view.version();
         return true;
     }
@@ -44,6 +48,11 @@ final class LatestTopology {
 
     long version() {
         return version;
+    }
+
+    @Nullable
+    Double maxRunS(String tenant) {
+        return tenants.of(tenant).rules().maxRunS();
     }
 
     /** Nearly every pod requests memory, and a query may name only what some site has. */

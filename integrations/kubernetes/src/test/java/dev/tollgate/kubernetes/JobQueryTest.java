@@ -70,8 +70,8 @@ class JobQueryTest {
         assertThat(after(30).mayBeSlowed()).isFalse();
         assertThatThrownBy(() -> after(41)).hasMessageContaining("can no longer be met");
         JobQuery first = JobQuery.of(job, JobState.of(job), SETTINGS, true);
-        assertThat(first.isOverdue(JobState.of(job), 100)).isFalse();
-        assertThat(first.isOverdue(JobState.of(job), 101)).isTrue();
+        assertThat(first.isOverdue(JobState.of(job), 40)).isFalse();
+        assertThat(first.isOverdue(JobState.of(job), 41)).isTrue();
     }
 
     @ParameterizedTest

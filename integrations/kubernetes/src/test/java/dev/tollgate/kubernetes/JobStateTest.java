@@ -61,6 +61,6 @@ class JobStateTest {
     }
 
     private static Admission admission(String id) {
-        return new Admission(id, "fra", 3, new PodSize(1, 2, 3), false, 600, 100L, null, null);
+        return new Admission(id, "fra", 3, new PodSize(1, 2, 3), false, 600, null, 100L, null, null);
     }
 }

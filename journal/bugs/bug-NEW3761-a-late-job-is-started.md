@@ -1,0 +1,6 @@
+# A Job was started though its deadline could no longer be met
+
+Status: fixed
+
+Tollgate counts a deadline from when it is asked, and may admit a query whose planned time no longer fits. The controller held back only a Job whose deadline had already passed.
+It now adds the Job's `duration-s` to its age, and gives such an admission back. `JobQueryTest` has the bound.
