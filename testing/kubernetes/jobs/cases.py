@@ -338,6 +338,7 @@ def a_job_that_would_be_late_is_not_started(bed: Bed) -> None:
     late = bed.create(manifest("late", at="fra", duration_s=2, finish_within_s=5), 0)
     bed.completes(bed.create(manifest("timely", duration_s=2, finish_within_s=600)))
     bed.told(late, "Invalid", "can no longer be met")
+    bed.delete(late)
     bed.kubelets.finish(bed.started(blocker))
     bed.completes(blocker)
 
