@@ -19,7 +19,7 @@ These were argued, and the rules were then checked with Spin and on a real contr
 | What if a Job is edited while it waits? | Its ID ends in a digest of its query, so an old query never conflicts with a new one. | Writing the query to the Job before each submit, which is 10,000 writes for 10,000 Jobs. |
 | What does a leader do that cannot renew its election? | It goes on until it sees another. No rule rests on the election. | Exiting, as most controllers do. While the API server is away nothing can stop a pod, so that is when its lease must be kept. |
 | When does a Job have the finalizer? | From its admission to its release. | While it waits too. Deleting a backlog would take a write for each Job, and hang with the controller. |
-| Which client? | fabric8 7.9.0 on the JDK's HTTP client. It adds 27 jars and 16 MB, and no class that another jar has. | Its default, which needs Vert.x 4 beside the nodes' 5. Its 8.0.0, which brings Jackson 3. |
+| Which client? | fabric8 7.9.0 on the JDK's HTTP client. It adds 27 jars and 16 MB, and no class that another jar has. They ship in a second archive, since even the 5 MB that it cannot do without would take the first past its limit. | Its default, which needs Vert.x 4 beside the nodes' 5. Its 8.0.0, which brings Jackson 3. |
 
 ## The model
 

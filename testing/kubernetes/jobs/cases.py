@@ -46,6 +46,7 @@ def bad_jobs_are_told_why_and_stop_no_other(bed: Bed) -> None:
         "tollgate.dev/inputs": {"inputs": "[{sites: [fra], gb: "},
         "tollgate.dev/inputs[0].gb": {"inputs": "[{sites: [fra], gb: -1}]"},
         "atlantis": {"inputs": "[{sites: [atlantis], gb: 1}]"},
+        "'fra iad' is not a site": {"inputs": "[{sites: [fra iad], gb: 1}]"},
         "tenant is its namespace": {"tenant_": "ml"},
         "tollgate.dev/finish-within-s": {"finish_within_s": 1},
     }

@@ -57,6 +57,9 @@
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
       <excludes>
+        <!-- They are in the second archive, of kubernetes.xml. -->
+        <exclude>io.fabric8:*</exclude>
+        <exclude>org.snakeyaml:snakeyaml-engine</exclude>
         <exclude>org.rocksdb:rocksdbjni</exclude>
         <exclude>io.netty:netty-tcnative-boringssl-static:jar:osx-*:*</exclude>
         <exclude>io.netty:netty-tcnative-boringssl-static:jar:windows-*:*</exclude>

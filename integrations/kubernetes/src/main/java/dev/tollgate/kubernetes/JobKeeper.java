@@ -233,6 +233,9 @@ final class JobKeeper {
         Throwable failure = held.failure();
         if (failure instanceof TollgateException refused && refused.status() == 400) {
             fail(job, Reason.INVALID, "Tollgate refused its query. " + refused.getMessage(), AFTER_REFUSAL);
+        } else if (failure instanceof InvalidInputException) {
+            String site = asked.homeSite();
+            fail(job, Reason.INVALID, Names.PREFIX + "inputs: '" + site + "' is not a site's name.", AFTER_REFUSAL);
         } else if (failure != null) {
             fail(job, Reason.WAITING, "Its query failed. " + failure.getMessage(), AFTER_FAULT);
         } else if (decided == null) {

@@ -66,6 +66,11 @@ final class KubernetesCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        if (ClassLoader.getSystemResource("io/fabric8/kubernetes/client/KubernetesClient.class") == null) {
+            throw new InvalidInputException(
+                    "",
+                    "Its libraries are missing. Unpack tollgate-VERSION-kubernetes.tar.gz over the release archive.");
+        }
         FatalErrors.exitOnAny();
         Controller.run(new Settings(sites, relays, outageS, election), kubeconfig, cluster.options(), address());
         return 1;
