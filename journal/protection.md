@@ -67,5 +67,5 @@ All four are mixed, on seed 2, in three cells. The share is of work and not of q
 
 ## What is left
 
-In `precious`, batch is worth as much for each core-second as the dashboards, so nothing is protected, though batch could wait and they cannot. Classes that count slack might mend that. A trial that favoured queries with no deadline gained 0.04 on mixed, which is near chance.
+In `precious`, batch is worth as much for each core-second as the dashboards, so nothing is protected, though batch could wait and they cannot. [A premium for urgent room](protection-by-deadline.md) later mended that, and widened the gap here to 32 times. A trial that favoured queries with no deadline gained 0.04 on mixed, which is near chance.
 The levels foresee that a burst will come, and not when. On the public traces with equal deadlines they gain almost nothing, so those misses have [another cause](deadlines-port.md#where-the-misses-are).
