@@ -18,7 +18,7 @@ from pathlib import Path
 
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 WANTED = re.compile(
-    r"tollgate_(leader_|replica_leads|operation_seconds|operations_total|cell_events|cell_live|group_|shed)"
+    r"tollgate_(leader_|replica_|probes|operation_seconds|operations_total|cell_events|cell_live|group_|shed)"
 )
 
 
