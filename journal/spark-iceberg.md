@@ -53,10 +53,12 @@ A lake team could not compact, expire or tag with the extension on. And a change
 | | Run its query once for each folder, over that folder's files, and commit once. | Chosen. Each row of a `DELETE` or `UPDATE` comes from one file. Its writers get a copy of the table with another data path, through one more private field. |
 | Compaction | Let Iceberg's action run. | It reads through a catalog of its own, and packs two sites' files together. |
 | | An `UPDATE` that changes nothing. | It commits as an overwrite, which incremental readers take for new rows. |
-| | Iceberg's planner within each folder, a placed write for each, and Iceberg's commit. | Chosen. |
+| | Iceberg's planner within each folder, one placed write, and Iceberg's commit. | Chosen. |
 | Expiry | Delete by a placed step at each site. | The commit must come first, and a refused admission would then leave files that nothing finds. |
 | | The cleaning in Iceberg's core. | By its source, it keeps a file until the snapshot that dropped it expires too. Deleted rows would outlive the procedure that users call to be rid of them. |
 | | Subtract what the remaining snapshots reach, on the driver. | Chosen. It holds the expired snapshots' file names in memory, and reads the manifests twice: for its checks, and after the commit. |
+
+At first each folder was a query of its own, and a tester found that each got the whole of `maxUsd` and the deadline (NEW3801). They are now branches of one plan.
 
 Only the chosen options were built. A table whose `gc.enabled` is false shares its files with another, so nothing is written beside them.
 

@@ -9,7 +9,67 @@ One machine cannot say, since the estate has 420 processes and keeps over 300 co
 A later run asks: with hubs for probes, wires under Raft, packed leases and a lead that leaves a starved machine, does every cell hold its p99, also through the loss of a busy leader's site?
 Each of those rests on what a packet, a wake-up or a stolen core costs on real machines, which one machine does not show.
 
-## The table
+## The latest table
+
+Each column is **one run**, on machines of its own, but for E, which followed D on the same processes. The method and the limits are [below](#method).
+
+| | B: c6afc84e | D: d35d3b1f | E: the same, a site lost | F: cbc40c61 | the limit |
+| --- | --- | --- | --- | --- | --- |
+| offered a second | 100,000 | 100,000 | 70,000 | 100,000 | |
+| **decided a second** | 98,215 | 100,153 | 70,025 | **99,996** | all |
+| queries with no decision; leases lost; violations | 0.17%; 0; 0 | 0; 0; 0 | 0; 0; 0 | 0; 0; 0 | |
+| typical wait, ms: the median cell, 90% of cells, the last | 203; 443; 2,000 | 172; 246; 364 | 151; 260; 320 | 90; 133; 213 | 12 |
+| slowest 1%, ms: the same | 562; 10,600; 20,103 | 645; 1,090; 8,036 | 491; 778; 7,786 | 344; 424; 611 | 194 |
+| cells with a p99 under 500 ms | 9 | 0 | 13 | **23** | 24 |
+| % stolen from leaders' and followers' machines | 14, 9 | not sampled | 10, 20 | 4, 10 | |
+| busy cores of the servers' 900 | 316 | not sampled | | 272 | 5 |
+| from the loss to normal waits | 14 s, in C | | 12 s | not run | 1.1 s |
+
+**The target is still missed,** by one cell and by the failover. F's median cell has a p99 of 1.8 times the limit, a typical wait of 7.5 times, and its CPU is about 55 times.
+
+D has [hubs](probe-hubs.md), [wires](cheaper-commit.md), [packed leases](applying.md) and a lead that leaves a starved machine. F adds shorter surveys at the hubs and `MaxTenuringThreshold=1`.
+**F's leaders also had the quietest hosts,** so these runs cannot say how much of its gain is the code's. D's command reached the machines late, so its samples missed the load, and its cells did not start in step.
+In E, `bench` called the lost site's cell invalid, since it admitted only 79%: it refused 29,356 queries as `unreachable`.
+
+| F, at the leader, up to s | % of decisions | planning, ms | securing, ms | committing, ms |
+| --- | --- | --- | --- | --- |
+| 0.025 | 2.96 | 5 | 7 | 10 |
+| 0.05 | 34.75 | 5 | 25 | 10 |
+| 0.1 | 24.88 | 9 | 42 | 15 |
+| 0.15 | 6.54 | 16 | 90 | 21 |
+| 0.2 | 7.58 | 11 | 156 | 15 |
+| 0.3 | 22.19 | 9 | 203 | 13 |
+| 0.4 | 0.94 | 28 | 272 | 30 |
+| 1.0 | 0.15 | 112 | 284 | 77 |
+
+| F, % of a machine: mean | computing | kernel and network | stolen | disk wait | idle | busiest's idle |
+| --- | --- | --- | --- | --- | --- | --- |
+| 24 leaders | 30 | 21 | 4 | 1 | 44 | 23 |
+| 96 followers | 14 | 13 | 10 | 1 | 63 | 26 |
+| 180 agents | 10 | 17 | 6 | 0 | 68 | 16 |
+| 24 loads | 27 | 13 | 7 | 0 | 51 | 27 |
+
+| ms of CPU a second, B and then F | leaders | followers | lone agents |
+| --- | --- | --- | --- |
+| leader and planners | 577, 622 | | |
+| collector | 280, 179 | 98, 63 | |
+| HTTP and mesh | 457, 462 | 47, 47 | |
+| Raft, applying and history | 756, 500 | 512, 375 | |
+| the agent's process | 222, 149 | 478, 455 | 139, 98 |
+
+**Why the last was last.** r7 is one of the three busiest cells. Its lead moved 3 s into the warm-up, to a machine whose agent also takes a quarter of the cell's queries. That machine was 23% idle, and the leader's thread waited for a core 30% of the time.
+
+**What stands in the way.**
+
+1. **A move of the lead is dear.** In D, one move left a gap of 1.5 s, and then a p99 of up to 12 s while the median was 1 s. That was not traced. D and E had 13 moves, and F one.
+2. **The failover.** In E the successor led 1.8 s after the loss, but clients got almost no answers for 3 s more. See [ready-to-lead.md](ready-to-lead.md).
+3. **Securing** takes 25 to 42 ms for a query within its zone, whose probe needs 3.
+4. **The load generators** send their slowest 1% about 150 ms late, and that counts as waiting.
+5. **Packets and wake-ups.** The kernel and the tunnels take nearly as much as all the computing.
+
+F also refused 915 of 7.5 million queries as `unreachable` with nothing down, warm-up included, and D 623. B had about 70. The reports do not keep their messages, so the rise is unexplained.
+
+## The first table
 
 Each column is **one run**. A and B had the same seed and the same sizes of machine, but not the same machines.
 
@@ -154,7 +214,7 @@ The cell refused 24,759 queries as `unreachable`. I did not check that each of t
 - **That promoting survivors at once would shorten the pauses.** Every second cell had `-XX:MaxTenuringThreshold=1` in B. Its leaders' median pause was 52 ms against 60, and the 90th percentile 89 against 90. It became one [once leases were smaller](applying.md#the-collectors).
 - **That a run with no fault has no `unreachable`.** B had about 70 in 7.5 million. A late loan gives that reason too, and the reports do not keep the messages.
 
-## What stands in the way
+## What stood in the way of B
 
 1. **A leader stays on a starved machine.** It has four followers that are 61% idle, and nothing moves the lead while it still makes progress.
 2. **Raft, applying and the history** take 756 ms a second at a leader and 512 at a follower, or 0.7 ms of CPU for a decision. With half as many decisions, followers took 401, so much of it is a cost for each commit.
