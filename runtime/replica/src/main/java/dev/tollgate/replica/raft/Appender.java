@@ -44,6 +44,9 @@ final class Appender extends LogAppenderBase implements Line.Listener {
     /** A follower that lacks no more entries than this keeps up, so they are still in memory. */
     private static final int KEEPING_UP_ENTRIES = 4;
 
+    /** A larger entry takes longer to write than a thread takes to wake, so the appenders send it side by side. */
+    private static final int MOST_BYTES_AT_ONCE = 64 << 10;
+
     private final LedgerMachine machine;
     private final Committer committer;
     private final Wakeup wakeup = new Wakeup(this);
@@ -138,14 +141,26 @@ final class Appender extends LogAppenderBase implements Line.Listener {
             if (msUntilRetry() > 0) {
                 return true;
             }
-            boolean keepsUp = getFollower().getNextIndex() >= getRaftLog().getNextIndex() - KEEPING_UP_ENTRIES;
-            return lines.isOnWire() && keepsUp && !shouldInstallSnapshot(true) && sendEntries() && !isBehind();
+            return lines.isOnWire() && !shouldInstallSnapshot(true) && lacksLittle() && sendEntries() && !isBehind();
         } catch (IOException | RuntimeException fault) {
             FAULTS.debug("{} leaves a request to its own thread.", this, fault);
             return false;
         } finally {
             lock.unlock();
         }
+    }
+
+    private boolean lacksLittle() throws RaftLogIOException {
+        long next = getFollower().getNextIndex();
+        long end = getRaftLog().getNextIndex();
+        if (end - next > KEEPING_UP_ENTRIES) {
+            return false;
+        }
+        long bytes = 0;
+        for (long index = next; index < end; index++) {
+            bytes += getRaftLog().getEntryWithData(index).getSerializedSize();
+        }
+        return bytes <= MOST_BYTES_AT_ONCE;
     }
 
     @Override
