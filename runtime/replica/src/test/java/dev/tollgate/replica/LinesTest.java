@@ -71,6 +71,30 @@ class LinesTest {
         }
     }
 
+    /** The old process can dial nobody, so it never learns that it has been replaced, and would go on acknowledging. */
+    @Test
+    void anOpenWireToAReplacedProcessIsGivenUp() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.awaitAgreement();
+            admitUntilOnWires(cell, "before");
+            int leader = cell.leader();
+            int replaced = (leader + 1) % 3;
+            cell.setMute(replaced, true);
+
+            try (Replica old = cell.abandonBehindItsRelays(replaced)) {
+                for (int other : new int[] {leader, (leader + 2) % 3}) {
+                    cell.get(other).readdress(cell.config(other));
+                }
+                cell.start(replaced);
+                cell.awaitAgreement();
+                cell.admit("after", 10);
+                cell.awaitAgreement();
+
+                assertThat(old.find("after0")).isNull();
+            }
+        }
+    }
+
     private static void forEachRelay(TestCell cell, Consumer<Relay> change) {
         for (int pair = 0; pair < 9; pair++) {
             change.accept(cell.proxy(pair / 3, pair % 3));
