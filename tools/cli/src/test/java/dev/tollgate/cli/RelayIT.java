@@ -86,7 +86,18 @@ class RelayIT {
             call("PUT", agent + "slow", query("slow", 600, 0.2));
             InputStream slow = read(relay + "slow");
             call("POST", agent + "slow/cancel", "");
-            assertThatIOException().isThrownBy(slow::readAllBytes);
+            long cancelled = System.nanoTime();
+            assertThatIOException().isThrownBy(() -> readAtAPace(slow));
+            assertThat((System.nanoTime() - cancelled) / 1e9)
+                    .as("not by the lease's end")
+                    .isLessThan(30);
+        }
+    }
+
+    /** Reads stop about a second after their query ends, and spare could carry the whole file in that time. This takes four. */
+    private static void readAtAPace(InputStream file) throws Exception {
+        while (file.readNBytes(BYTES).length == BYTES) {
+            Thread.sleep(40);
         }
     }
 
