@@ -285,6 +285,19 @@ class IcebergTest {
     }
 
     @Test
+    void aCompactionTakesAFilter() {
+        String sql =
+                "CALL ice.system.rewrite_data_files('db.orc', options => map('rewrite-all', 'true'), where => 'id < 0')";
+        assertThat(spark.sql(sql).collectAsList()).isEqualTo(plain(sql));
+    }
+
+    @Test
+    void aProcedureNamesTheTableThatItCannotFind() {
+        assertThatThrownBy(() -> spark.sql("CALL ice.system.expire_snapshots('db.nope')"))
+                .hasMessageContaining("nope");
+    }
+
+    @Test
     void aTableIsRolledBackAndItsAncestorsAreListed() {
         create("undone", "far", "'a' = 'b'");
         plain("TRUNCATE TABLE ice.db.undone");

@@ -1,5 +1,6 @@
 package dev.tollgate.sparktrial;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 
@@ -50,6 +51,13 @@ record IcebergUpkeep(IcebergTrial trial) {
         int files = read(table, "SELECT * FROM $table.data_files").size();
         call(table, "compact", COMPACT);
         checkStill(table, "compact");
+        List<JsonNode> stages = trial.estate.bill(table + ": compact").admissions;
+        trial.checks.that(
+                stages.stream()
+                                .filter(stage -> !stage.path("query").hasNonNull("replaces"))
+                                .count()
+                        == 1,
+                "its folders were admitted apart");
         trial.checks.that(read(table, rows).equals(before), "the compaction changed the rows");
         int left = read(table, "SELECT * FROM $table.data_files").size();
         trial.checks.that(left == compactFiles && left < files, "the compaction made " + left + " files of " + files);

@@ -139,7 +139,8 @@ public final class CheckedCatalog extends SparkCatalog {
         if (!(command.productElement(0) instanceof CheckedCatalog catalog)) {
             throw new PlacementException(command.nodeName() + " works only on an Iceberg table. Name one.");
         }
-        catalog.changeable(Failable.get(() -> catalog.loadTable((Identifier) command.productElement(1))));
+        catalog.changeable(
+                ProcedureCall.passingFaults(() -> catalog.loadTable((Identifier) command.productElement(1))));
     }
 
     private Table opened(Table table) {

@@ -2,7 +2,6 @@ package dev.tollgate.spark.iceberg;
 
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Residency;
-import dev.tollgate.spark.write.IcebergWrite;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -13,9 +12,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.StreamSupport;
-import org.apache.commons.lang3.function.Failable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.Table;
@@ -44,15 +43,15 @@ import scala.Option;
 import scala.jdk.javaapi.CollectionConverters;
 
 /**
- * {@code rewrite_data_files}. Iceberg chooses the files, but within each folder. Those of a folder are rewritten by one placed
- * write, which keeps them there, and one commit follows the last.
+ * {@code rewrite_data_files}. Iceberg chooses the files, but within each folder. One placed write then rewrites them
+ * there, and its files are committed in their place.
  */
 final class Compaction {
     private static final String RESULT = "rewritten_data_files_count INT, added_data_files_count INT,"
             + " rewritten_bytes_count BIGINT, failed_data_files_count INT, removed_delete_files_count INT";
 
-    /** The IDs under which files are handed to Iceberg's scan, and taken from its write. */
-    private static final Set<String> UNDER_WAY = ConcurrentHashMap.newKeySet();
+    /** By the ID under which files are handed to Iceberg's scan, and taken from its write. */
+    private static final Map<String, List<RewriteFileGroup>> UNDER_WAY = new ConcurrentHashMap<>();
 
     private final ProcedureCall call;
     private final Table table;
@@ -74,23 +73,25 @@ final class Compaction {
     }
 
     static boolean isUnderWay(@Nullable String id) {
-        return id != null && UNDER_WAY.contains(id);
+        return id != null && UNDER_WAY.containsKey(id);
+    }
+
+    /** How many files should take the place of those of its own. */
+    static int filesWanted(String id, Predicate<FileScanTask> isRewritten) {
+        return UNDER_WAY.getOrDefault(id, List.of()).stream()
+                .filter(group -> isRewritten.test(group.fileScanTasks().get(0)))
+                .mapToInt(RewriteFileGroup::expectedOutputFiles)
+                .sum();
     }
 
     private Iterator<Scan> run() {
         kept.checkCommit(Residency.ANYWHERE);
         var snapshot = kept.metadata.currentSnapshot();
         List<RewriteFileGroup> groups = plan(snapshot == null ? null : snapshot.snapshotId());
-        var byFolder = groups.stream()
-                .collect(Collectors.groupingBy(
-                        group -> kept.folderOf(group.fileScanTasks().get(0).file()),
-                        LinkedHashMap::new,
-                        Collectors.toList()));
-        byFolder.values().forEach(own -> NewFiles.beside(tasksOf(own), kept).forEach(NewFiles::check));
-        byFolder.values().forEach(this::rewrite);
         if (!groups.isEmpty()) {
+            rewrite(groups);
             var commits = new RewriteDataFilesCommitManager(table, snapshot.snapshotId());
-            IcebergWrite.commit(call.table, () -> commits.commitOrClean(new HashSet<>(groups)));
+            Commits.make(call.table, () -> commits.commitOrClean(new HashSet<>(groups)));
             call.session.sharedState().cacheManager().recacheByPlan(call.session, relation(call.table, Map.of()));
         }
         return ProcedureCall.result(
@@ -136,16 +137,13 @@ final class Compaction {
         String id = UUID.randomUUID().toString();
         // Its columns include the rows' lineage, which must be kept.
         SparkTable whole = new SparkTable(table, null, false, true);
-        UNDER_WAY.add(id);
+        UNDER_WAY.put(id, groups);
         ScanTaskSetManager.get().stageTasks(table, id, tasksOf(groups));
         try {
             Dataset<Row> rows =
                     Dataset.ofRows(call.session, relation(whole, Map.of(SparkReadOptions.SCAN_TASK_SET_ID, id)));
             if (kept.metadata.spec(first.outputSpecId()).isUnpartitioned()) {
-                int files = groups.stream()
-                        .mapToInt(RewriteFileGroup::expectedOutputFiles)
-                        .sum();
-                rows = rows.coalesce(files);
+                rows = rows.coalesce(filesWanted(id, task -> true));
             }
             Map<String, String> options = Map.of(
                     SparkWriteOptions.REWRITTEN_FILE_SCAN_TASK_SET_ID,
@@ -181,7 +179,7 @@ final class Compaction {
     private Expression filter() {
         String name = Spark3Util.quotedFullIdentifier(call.catalog.name(), call.name);
         return call.text("where")
-                .map(where -> Failable.get(
+                .map(where -> ProcedureCall.passingFaults(
                         () -> SparkExpressionConverter.collectResolvedSparkExpression(call.session, name, where)))
                 .map(SparkExpressionConverter::convertToIcebergExpression)
                 .orElse(Expressions.alwaysTrue());

@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.function.Failable;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.iceberg.BaseScanTaskGroup;
 import org.apache.iceberg.BatchScan;
@@ -25,6 +26,7 @@ import org.apache.spark.sql.catalyst.plans.physical.UnknownPartitioning;
 import org.apache.spark.sql.classic.SparkSession;
 import org.apache.spark.sql.connector.read.Scan;
 import org.apache.spark.sql.connector.write.RowLevelOperationTable;
+import org.apache.spark.sql.execution.CoalesceExec;
 import org.apache.spark.sql.execution.FileSourceScanExec;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.datasources.HadoopFsRelation;
@@ -63,6 +65,12 @@ public final class IcebergScan {
     }
 
     private static SparkPlan putIn(SparkPlan plan, Folders folders, Predicate<FileScanTask> isChanged) {
+        if (plan instanceof CoalesceExec all
+                && all.collectLeaves().head() instanceof BatchScanExec scan
+                && isOfACompaction(scan.scan())) {
+            String id = (String) Failable.get(() -> FieldUtils.readField(scan.scan(), "taskSetId", true));
+            return new CoalesceExec(Compaction.filesWanted(id, isChanged), putIn(all.child(), folders, isChanged));
+        }
         return plan instanceof BatchScanExec scan
                 ? asFileScan(scan, folders, readsChangedRows(scan) ? isChanged : task -> true)
                 : Plans.mapChildren(plan, child -> putIn(child, folders, isChanged));

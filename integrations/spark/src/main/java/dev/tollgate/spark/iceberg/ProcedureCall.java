@@ -4,7 +4,8 @@ import dev.tollgate.spark.PlacementException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import org.apache.commons.lang3.function.Failable;
+import java.util.concurrent.Callable;
+import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.iceberg.spark.Spark3Util;
 import org.apache.iceberg.spark.source.SparkTable;
 import org.apache.spark.sql.catalyst.InternalRow;
@@ -43,7 +44,7 @@ final class ProcedureCall {
                     + ". Call the procedure of its own, " + named.catalog().name() + ".");
         }
         name = named.identifier();
-        table = (SparkTable) Failable.get(() -> catalog.loadTable(name));
+        table = (SparkTable) passingFaults(() -> catalog.loadTable(name));
         table.table().refresh();
     }
 
@@ -63,6 +64,15 @@ final class ProcedureCall {
                 ? Optional.empty()
                 : Optional.of(
                         type.cast(arguments.get(place, parameters.get(place).dataType())));
+    }
+
+    /** Spark's own errors, such as that of a missing table, are checked exceptions. */
+    static <T> T passingFaults(Callable<T> action) {
+        try {
+            return action.call();
+        } catch (Exception fault) {
+            throw ExceptionUtils.asRuntimeException(fault);
+        }
     }
 
     static Iterator<Scan> result(String columns, Object... values) {

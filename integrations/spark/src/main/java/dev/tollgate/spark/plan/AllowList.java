@@ -44,7 +44,11 @@ public final class AllowList {
     /** Named as text, since Iceberg is not on every class path. */
     public static final String ICEBERG_CATALOG = "dev.tollgate.spark.iceberg.CheckedCatalog";
 
-    /** None of them has procedures, which Spark calls during analysis. */
+    /** It has no rows. Iceberg puts a procedure's filter over it, to have Spark simplify that. */
+    private static final String ICEBERG_COLUMNS =
+            "org.apache.spark.sql.execution.datasources.SparkExpressionConverter$DummyRelation";
+
+    /** Only Iceberg's has procedures, which Spark calls during analysis, and it checks them. */
     private static final Set<String> CATALOGS = Set.of(
             "builtin",
             ICEBERG_CATALOG,
@@ -228,6 +232,7 @@ public final class AllowList {
             return isIcebergs(source.table());
         }
         return SOURCES_WITHOUT_FILES.contains(leaf.getClass())
+                || leaf.getClass().getName().equals(ICEBERG_COLUMNS)
                 || leaf instanceof LeafNodeWithoutStats
                 || isDeltas(leaf);
     }

@@ -71,9 +71,12 @@ public final class Cutter {
     private List<Fragment> cut(SparkPlan whole, Need need) {
         Plans.nodes(whole).forEach(Steps::check);
         SparkPlan plan = withLimitsPushedDown(whole);
-        boolean writesAbroad =
-                plan instanceof WriteExec write && !write.writer.site().equals(folders.home());
-        add(writesAbroad ? Kind.WHOLE : kindOf(plan, need), plan, need);
+        Plans.nodes(plan).forEach(step -> {
+            if (step instanceof WriteExec write) {
+                write.writer.check(constants.and(of(write)));
+            }
+        });
+        add(writesAbroad(plan) ? Kind.WHOLE : kindOf(plan, need), plan, need);
         return made;
     }
 
@@ -103,7 +106,7 @@ public final class Cutter {
 
     /** {@code need} is that of the steps above. */
     private void visit(Fragment fragment, SparkPlan step, Need need) {
-        Kind kind = fragment.kind == Kind.FINAL ? kindOf(step, need) : Kind.FINAL;
+        Kind kind = fragment.kind != Kind.FINAL ? Kind.FINAL : writesAbroad(step) ? Kind.WHOLE : kindOf(step, need);
         Need below = needBelow(step, need);
         if (kind != Kind.FINAL) {
             fragment.feed(step, add(kind, step, need));
@@ -125,6 +128,10 @@ public final class Cutter {
         } else {
             Plans.children(step).forEach(child -> visit(fragment, child, below));
         }
+    }
+
+    private boolean writesAbroad(SparkPlan step) {
+        return step instanceof WriteExec write && !write.writer.site().equals(folders.home());
     }
 
     /** Whether most of a write's input is at its table's site, and all its query can run there. If not, the rows come by way of the driver's. */

@@ -27,6 +27,9 @@ public final class WriteExec extends SparkPlan {
         /** Whether one task may put several partitions into the same files. */
         boolean joinsPartitions();
 
+        /** May refuse the rows' residency, before they are made. */
+        default void check(Residency rows) {}
+
         /** Gives a row of one binary column for each partition that has rows. */
         RDD<InternalRow> write(RDD<InternalRow> rows);
     }

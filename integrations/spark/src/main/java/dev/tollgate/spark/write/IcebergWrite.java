@@ -1,6 +1,7 @@
 package dev.tollgate.spark.write;
 
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.iceberg.Commits;
 import dev.tollgate.spark.iceberg.IcebergScan;
 import dev.tollgate.spark.iceberg.IcebergTable;
 import dev.tollgate.spark.iceberg.NewFiles;
@@ -22,7 +23,6 @@ import java.util.Set;
 import org.apache.commons.lang3.SerializationUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.iceberg.FileScanTask;
-import org.apache.iceberg.exceptions.CleanableFailure;
 import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.rdd.RDD;
@@ -43,6 +43,7 @@ import org.apache.spark.sql.connector.write.RowLevelOperationTable;
 import org.apache.spark.sql.connector.write.WriterCommitMessage;
 import org.apache.spark.sql.execution.InSubqueryExec;
 import org.apache.spark.sql.execution.SparkPlan;
+import org.apache.spark.sql.execution.UnionExec;
 import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
 import org.apache.spark.sql.execution.datasources.v2.V2ExistingTableWriteExec;
 import org.apache.spark.sql.execution.datasources.v2.WriteDeltaExec;
@@ -59,10 +60,9 @@ import scala.jdk.javaapi.CollectionConverters;
  * lease. The driver commits once, after the last stage, so whatever stops the statement before then leaves the table as it was.
  */
 public record IcebergWrite(Table table, Folders folders) implements GuardedExec.Guard {
-    private record Files(String site, boolean joinsPartitions, WritingSparkTask<?> task, DataWriterFactory factory)
-            implements WriteExec.Writer, Serializable {
-        @Override
-        public RDD<InternalRow> write(RDD<InternalRow> all) {
+    private record Files(boolean joinsPartitions, WritingSparkTask<?> task, DataWriterFactory factory)
+            implements Serializable {
+        RDD<InternalRow> write(RDD<InternalRow> all) {
             return all.toJavaRDD()
                     .mapPartitions(rows ->
                             rows.hasNext() ? List.of(write(rows)).iterator() : Collections.<InternalRow>emptyIterator())
@@ -78,7 +78,24 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
         }
     }
 
-    private record WriteStep(NewFiles place, WriteExec plan) {}
+    /** The check stays on the driver. */
+    private record Checked(String site, Files files, NewFiles place) implements WriteExec.Writer {
+
+        @Override
+        public boolean joinsPartitions() {
+            return files.joinsPartitions;
+        }
+
+        @Override
+        public void check(Residency rows) {
+            place.check(rows);
+        }
+
+        @Override
+        public RDD<InternalRow> write(RDD<InternalRow> rows) {
+            return files.write(rows);
+        }
+    }
 
     /** A command that only drops whole files from the table runs no task. */
     public static SparkPlan guarded(SparkPlan command, Table table, Folders folders) {
@@ -97,19 +114,18 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
         List<WriterCommitMessage> written = new ArrayList<>();
         try (Statement statement = query.statement()) {
             changedScans(query.plan()).forEach(scan -> skipUnchangedFiles(scan, statement));
-            List<WriteStep> steps = places(query.plan(), target).stream()
+            List<SparkPlan> steps = places(query.plan(), target).stream()
                     .map(place -> step(write, batch, place))
                     .toList();
             if (!IcebergTable.of(table, folders).dataPath().equals(target.dataPath())) {
                 throw new PlacementException(
                         "The place of " + table.name() + "'s new files has just changed. Run the statement again.");
             }
-            for (WriteStep step : steps) {
-                statement
-                        .run(step.plan, step.place::check)
-                        .rows()
-                        .forEach(row -> written.add(SerializationUtils.deserialize(row.getBinary(0))));
-            }
+            // As one plan, all its folders are quoted and admitted together.
+            statement
+                    .run(steps.size() == 1 ? steps.get(0) : new UnionExec(Scala.seq(steps)), rows -> {})
+                    .rows()
+                    .forEach(row -> written.add(SerializationUtils.deserialize(row.getBinary(0))));
         } catch (Exception fault) {
             throw explained(fault);
         }
@@ -129,7 +145,7 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
                 : NewFiles.beside(changed, target);
     }
 
-    private WriteStep step(V2ExistingTableWriteExec write, BatchWrite batch, NewFiles place) {
+    private SparkPlan step(V2ExistingTableWriteExec write, BatchWrite batch, NewFiles place) {
         place.check();
         if (write instanceof WriteDeltaExec) {
             place.checkEarlierDeletes();
@@ -143,15 +159,13 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
         boolean joins = !place.table().isPartitioned()
                 && !(write instanceof WriteDeltaExec)
                 && (query.outputOrdering().isEmpty() || query.outputPartitioning() instanceof RangePartitioning);
-        return new WriteStep(
-                place,
-                new WriteExec(
-                        new Files(place.site(), joins, write.writingTask(), factory),
-                        IcebergScan.putIn(query.plan(), folders, place.old())));
+        return new WriteExec(
+                new Checked(place.site(), new Files(joins, write.writingTask(), factory), place),
+                IcebergScan.putIn(query.plan(), folders, place.old()));
     }
 
     void commit(BatchWrite batch, WriterCommitMessage[] written) {
-        commit(table, () -> {
+        Commits.make(table, () -> {
             try {
                 batch.commit(written);
             } catch (RuntimeException fault) {
@@ -159,23 +173,6 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
                 throw fault;
             }
         });
-    }
-
-    /** Its failure says whether the commit may have been made. */
-    public static void commit(Table table, Runnable commit) {
-        try {
-            commit.run();
-        } catch (RuntimeException fault) {
-            throw fault instanceof CleanableFailure ? fault : unknownCommit(table, fault);
-        }
-    }
-
-    /** The JDBC catalog reports a connection that broke after its commit as a plain failure. */
-    private static PlacementException unknownCommit(Table table, RuntimeException fault) {
-        return new PlacementException(
-                "The commit to " + table.name() + " may or may not have been made. Look at the table's snapshots before"
-                        + " you run the statement again, or it could add its rows twice. " + fault.getMessage(),
-                fault);
     }
 
     /** After an outage, the user must know whether to run the statement again. An error in the data keeps Spark's own class. */
