@@ -104,7 +104,7 @@ final class IcebergTrial {
         }
         IcebergChanges changes = new IcebergChanges(this);
         changes.run(shortForm);
-        new IcebergUpkeep(this).run(shortForm);
+        IcebergUpkeep.run(this, shortForm);
         new IcebergFaults(this, changes).run(shortForm);
         checks.that(estate.bill("").isEachReleasedOnce(), "not every reservation was released once");
     }

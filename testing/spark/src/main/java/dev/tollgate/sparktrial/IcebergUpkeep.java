@@ -4,34 +4,33 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
 import java.util.Map;
 
-/** Changes, compacts and expires tables whose rows are at two sites, while their data path is at a third. No row may move. */
-record IcebergUpkeep(IcebergTrial trial) {
-    private static final List<String> SITES = List.of("iad", "sin");
-
+/** Changes, compacts and expires tables whose rows are at two sites, while their data path is at the driver's. No row may move. */
+record IcebergUpkeep(IcebergTrial trial, List<String> sites) {
     /** A row's site follows from its ID. */
     private static final String STRAYS =
-            "SELECT count(*) FROM $table WHERE NOT contains(_file, if(id %% 64 = 0, '%s', '%s'))"
-                    .formatted(Stores.path(SITES.get(0), ""), Stores.path(SITES.get(1), ""));
+            "SELECT count(*) FROM $table WHERE NOT contains(_file, if(id %% 64 = 0, '%s', '%s'))";
 
     private static final String COMPACT =
             "CALL lake.system.rewrite_data_files('$table', options => map('min-input-files', '2', 'delete-file-threshold', '1'))";
 
     private static final String EXPIRE = "CALL lake.system.expire_snapshots('$table', TIMESTAMP '2999-01-01')";
 
-    void run(boolean shortForm) throws Exception {
-        keepUp("spread", "PARTITIONED BY (status)", 2 * 3, false);
-        keepUp(
+    static void run(IcebergTrial trial, boolean shortForm) throws Exception {
+        IcebergUpkeep abroad = new IcebergUpkeep(trial, List.of("iad", "sin"));
+        IcebergUpkeep partlyHome = new IcebergUpkeep(trial, List.of(Lake.HOME, "sin"));
+        partlyHome.keepUp("spread", "PARTITIONED BY (status)", 2 * 3, false);
+        abroad.keepUp(
                 "spread_vectors",
                 "TBLPROPERTIES ('format-version' = '3', " + IcebergChanges.MERGE_ON_READ + ")",
                 2,
                 true);
         if (!shortForm) {
-            keepUp(
+            partlyHome.keepUp(
                     "spread_marked",
                     "PARTITIONED BY (bucket(2, id)) TBLPROPERTIES (" + IcebergChanges.MERGE_ON_READ + ")",
                     2 * 2,
                     false);
-            keepUp("spread_whole", "TBLPROPERTIES ('format-version' = '3')", 2, true);
+            abroad.keepUp("spread_whole", "TBLPROPERTIES ('format-version' = '3')", 2, true);
         }
     }
 
@@ -65,7 +64,7 @@ record IcebergUpkeep(IcebergTrial trial) {
         List<String> deleted = call(table, "expire", EXPIRE);
         trial.checks.that(read(table, "SELECT * FROM $table.snapshots").size() == 1, "old snapshots are left");
         trial.checks.that(read(table, rows).equals(before), "the expiry changed the rows");
-        for (String site : SITES) {
+        for (String site : sites) {
             List<String> orphans = read(
                     table,
                     "SELECT path FROM binaryFile.`" + IcebergChanges.location(site, IcebergTrial.OPEN) + "/data"
@@ -88,7 +87,10 @@ record IcebergUpkeep(IcebergTrial trial) {
 
     /** Rows would cross a link toward their site, or go to the driver's in bulk. */
     private void checkStill(String table, String name) throws Exception {
-        trial.checks.that(read(table, STRAYS).equals(List.of("0")), "rows have changed their site");
+        trial.checks.that(
+                read(table, STRAYS.formatted(Stores.path(sites.get(0), ""), Stores.path(sites.get(1), "")))
+                        .equals(List.of("0")),
+                "rows have changed their site");
         Map<String, Long> moved = trial.estate.bill(table + ": " + name).measuredBytes();
         trial.checks.that(
                 moved.keySet().stream().noneMatch(link -> link.endsWith(">sin")), "rows crossed to sin: " + moved);
@@ -105,8 +107,8 @@ record IcebergUpkeep(IcebergTrial trial) {
     }
 
     private void addAtEachSite(String table) {
-        for (int site = 0; site < SITES.size(); site++) {
-            inBoth(table, moveDataTo(SITES.get(site)));
+        for (int site = 0; site < sites.size(); site++) {
+            inBoth(table, moveDataTo(sites.get(site)));
             inBoth(table, "INSERT INTO $table " + IcebergChanges.ROWS + " AND o_orderkey % 64 = " + 32 * site);
         }
         inBoth(table, moveDataTo(Lake.HOME));
