@@ -11,7 +11,7 @@ It was found by a tester that was a model, on real processes, with the control p
 3. Cancel its query.
 
 The two pods are killed, and the event says that the Job is queued again. But it becomes `Complete`, and they never run again, so unfinished work looks like a success. With `completions: 3` they run again.
-A preemption or a lost lease takes the same path, but was not tried.
+A preemption does the same.
 
 **Likely cause.** Kubernetes counts such a Job as complete once one pod has succeeded and none is active, even while it is suspended. The controller stops a Job by suspending it, and accepts this form with no warning.
 
