@@ -59,6 +59,8 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Uniting 0.5.0 with the unreleased features](union.md)
 - [Old data migrates once](old-data-migrates-once.md)
 - [Splitting what every feature touches](room-to-grow.md)
+- [Raft's packages, and a command line that imports no tests](one-way-packages.md)
+- [The switches that are off by default](switches.md)
 - [Founding, and cells that go back in time](founding.md)
 - [Every message names its recipient](addressed-messages.md)
 - [Replicating the ledger](replication.md)
@@ -135,9 +137,11 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Five replicas and lapsing loans on 97 machines](real-machines.md)
 - [300 sites, 24 cells and 10,000 tenants on real machines](three-hundred-sites.md)
 - [Where the time goes at 300 sites](where-the-time-goes.md)
+- [The last checks of 0.6.0](last-checks.md)
 
 ## Speed and scale
 
+- [The final figures of 0.6.0](final-figures.md)
 - [The baseline](baseline.md)
 - [The bottleneck, as it moved](bottlenecks.md)
 - [Planning ahead of the leader](planning-ahead.md)

@@ -43,6 +43,25 @@ The second is six writes in a row to etcd, after the admission. A new leader had
 
 The trial raises the controller manager's rate to 500 calls a second. At its default of 20, it alone would need over eight minutes to note that 10,000 Jobs are suspended.
 
+## With TLS, tokens and the manifest
+
+The trial's cells first had no security, and the trial made up the controller's arguments. Its cells now come from `configure`, and the arguments, kubeconfig, Secret and account from the applied Deployment.
+
+Once, the manual was followed with `controller.yaml` unedited. The controller ran from the two release archives as the user 65532, under a read-only root with the files at their real paths, and a hosts file stood in for DNS. The manifest needed no change.
+The manual had left out the namespaces, sending the token to the nodes, and `revoked.json`. Swapping tokens under running Jobs showed that [a failed release was never repeated](bugs/bug-NEW3890-a-failed-release-strands-a-jobs-room.md), and that [the events misled](bugs/bug-NEW3891-a-refused-token-is-told-as-silence.md).
+Holding the Job until its release is heard would also survive a kill, but a Job whose cell is lost could then not move to another.
+
+Every run with more than single cases, all on four cores that other trials or builds shared:
+
+| trial | TLS | result |
+| --- | --- | --- |
+| `full` | no | Passed. |
+| `full` | yes | Every case passed, and then the checker [mistook releases for early](bugs/bug-NEW3892-trial-trusts-a-date-after-a-silence.md). |
+| `full` | yes | Stopped during its set-up, to free the cores. |
+| `full` | yes | The 1,000 Jobs ran, unjudged, since the fourth case [wrongly expected an empty line](bugs/bug-NEW3893-trial-expects-an-empty-line.md). It has not been run since. |
+| `backlog` | yes | Passed. From a release to the next start took a median of 0.28 s and at most 0.87 s. Under the next leader it was 0.33 s and 4.56 s, which misses the 2 s. The logs do not show why. |
+| `short` | yes | Passed three times, the last with both of those mended. |
+
 ## Wrong guesses
 
 - The Java client cancelled a preempted query by itself, which would have freed its memory and GPUs while its pods still ran. `withCancelStopped(false)` leaves that to the caller.
@@ -57,4 +76,5 @@ The trial raises the controller manager's rate to 500 calls a second. At its def
 - With every copy down for longer than `--outage`, a running Job fails instead of being queued again. Kubernetes has no timer that suspends a Job.
 - That bound compares the controller's date with the control plane's, since a deadline counts from a date that Kubernetes wrote.
 - An admission that a killed leader never heard of is found again under the same ID. If the Job is deleted or edited first, or its cell is silent just then, that room is stranded for one lease.
-- No kubelet, container runtime or real Deployment has been tried, nor the controller against a Tollgate that asks for tokens.
+- A failed release is repeated only by the copy that first tried it. If that one is killed too, the room is stranded for one lease.
+- No kubelet, container runtime, image or cluster DNS has been tried.

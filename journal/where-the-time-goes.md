@@ -9,7 +9,56 @@ One machine cannot say, since the estate has 420 processes and keeps over 300 co
 A later run asks: with hubs for probes, wires under Raft, packed leases and a lead that leaves a starved machine, does every cell hold its p99, also through the loss of a busy leader's site?
 Each of those rests on what a packet, a wake-up or a stolen core costs on real machines, which one machine does not show.
 
-## The latest table
+The last run asks two things that the stand-in did not show. Which refusals are `unreachable` while nothing is down? And how long does the loss of a leader's site now take, since queries for a silent site are no longer planned again?
+
+## The last runs
+
+Both are of db2e5b9b, **once each,** by the [same method](#method), and H followed G on the same processes. Its speed paths are F's, so G against F shows how much one run differs from the next.
+
+| | G | H: a busy leader's site lost | the limit |
+| --- | --- | --- | --- |
+| offered a second; **decided** | 100,000; **100,004** | 70,000; 69,992 | all |
+| queries with no decision; leases lost; violations | 0; 0; 0 | 0; 0; 0 | |
+| typical wait, ms: the median cell, 90% of cells, the last | 98; 142; 273 | 77; 118; 270 | 12 |
+| slowest 1%, ms: the same | 365; 744; 2,597 | 334; 568; 13,156 | 194 |
+| cells with a p99 under 500 ms | **18** | 21 | 24 |
+| % stolen from leaders' and followers' machines | 6, 7 | not sampled | |
+| from the loss to normal waits | | **18 s** | 1.1 s |
+
+**Both targets are missed, and by more than in F and E.**
+
+| G, at the leader, up to s | % of decisions | planning, ms | securing, ms | committing, ms |
+| --- | --- | --- | --- | --- |
+| 0.025 | 3.26 | 5 | 8 | 10 |
+| 0.05 | 34.11 | 5 | 24 | 10 |
+| 0.1 | 23.64 | 10 | 40 | 16 |
+| 0.15 | 6.05 | 15 | 91 | 21 |
+| 0.2 | 7.44 | 13 | 152 | 17 |
+| 0.3 | 22.13 | 12 | 198 | 16 |
+| 0.4 | 1.76 | 70 | 210 | 61 |
+| 0.5 | 0.65 | 133 | 214 | 97 |
+| 1.0 | 0.91 | 233 | 279 | 138 |
+| 2.5 | 0.06 | 668 | 372 | 132 |
+
+**Why the last were last in G.** The three worst cells, at 2,597, 2,064 and 744 ms, are the three whose lead moved in the timed part. Two left a machine that was short of CPU, and one was handed back. Each move took 0.3 to 0.7 s.
+Of the next three, at 522 to 554 ms, one had moved in the warm-up. So a move costs a cell about 2 s of p99 in a run of 40 s. Whether those leaders would have done worse by staying is not known: without moves, B's worst cells had 10 to 20 s, on hosts that stole more.
+
+**The loss in H,** as the cell's clients saw it, at 4,400 queries a second:
+
+| s after the loss | |
+| --- | --- |
+| 1.1; 2.3 | An election begins. The winner leads. |
+| 0 to 5 | Clients get next to no decision. |
+| 5 to 9 | They get 400 to 2,100 a second. |
+| 9 to 17 | They get 7,300 to 11,300 a second, which clears the backlog. |
+| 18 | The p99 is near 600 ms, and 2 s later as before. |
+
+So not planning a silent site's queries again did not help, or helped less than runs differ: the three losses took 14, 12 and 18 s. The replicas were not sampled in H, so the slow stretch from 5 to 9 s is not explained. [ready-to-lead.md](ready-to-lead.md) has the next thing to try.
+`bench` again called that cell invalid, since it admitted only 74%. It refused 39,491 queries as `unreachable`.
+
+G refused 45 of 7.5 million queries as `unreachable`, against F's 915. [NEW3806](bugs/bug-NEW3806-unreachable-with-nothing-down.md) has their messages.
+
+## Hubs, wires and packed leases
 
 Each column is **one run**, on machines of its own, but for E, which followed D on the same processes. The method and the limits are [below](#method).
 

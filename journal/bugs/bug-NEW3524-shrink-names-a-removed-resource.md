@@ -1,6 +1,6 @@
 # NEW3524. A query cannot shrink its share of a resource that no site lists any more
 
-Status: open
+Status: fixed
 
 It was found by a tester that was a model, on real processes. The manual says that a shrink is admitted however sites have changed, and lists all that can refuse one.
 
@@ -12,6 +12,8 @@ It was found by a tester that was a model, on real processes. The manual says th
 
 The answer is 400: "names the resource 'nvme', which no site has". If any other site still lists `nvme`, the same replacement is admitted. The old query stays held either way.
 
-**Likely cause.** `Estate.checkResources` checks every undecided query against the present topology's names, before anything asks whether it is a shrink.
+**Causes.** `Estate.checkResources` and the planner knew only the present topology's names. And at a site that reports its workers, the healthy share of a stock that it no longer lists was 0.
+That refused the shrink even while another site listed the name.
 
-**To avoid it,** keep the name at one site until its queries have ended.
+**Fix.** The planner knows every name that a site has had, and a replacement may use those. One that is no shrink gets `never_fits`, and any other query still gets 400.
+A stock that is no longer listed is not cut down with the workers. `NamedResourcesTest` checks all of it.

@@ -1,6 +1,6 @@
 # NEW3765. A refusal says that no site has a resource that all sites have
 
-Status: open
+Status: fixed
 
 It was found by a tester that was a model, on real processes.
 
@@ -12,4 +12,6 @@ It was found by a tester that was a model, on real processes.
 The reason, `never_fits`, is right. The message is "No site at which inputs[0] may run has memory_gb", and it leaves `single_site` out of what to check. Without the memory, the message is right.
 Kubernetes Jobs meet this, since they are `single_site` and ask for memory.
 
-**Cause.** `Messages.noRoute` blames the resources whenever a task that asks for any has no site, even if it had none before they were considered.
+**Cause.** `Messages.noRoute` blamed the resources whenever a task that asks for any had no site, even if it had none before they were considered.
+
+**Fix.** It blames them only if the query's own limits leave some site, and then names `single_site` too. `NamedResourcesTest` checks both cases.

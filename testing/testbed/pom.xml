@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tollgate</groupId>
     <artifactId>tollgate</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>tollgate-testbed</artifactId>
@@ -54,6 +54,15 @@
       <groupId>dev.tollgate</groupId>
       <artifactId>tollgate-ports</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.tollgate</groupId>
+      <artifactId>tollgate-console</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>com.google.errorprone</groupId>

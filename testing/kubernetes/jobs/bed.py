@@ -1,4 +1,4 @@
-"""Three cells, a control plane with nodes far larger than their sites, and controllers with their real rights."""
+"""Three cells with TLS and tokens, a control plane with nodes far larger than their sites, and the controllers."""
 
 import itertools
 import re
@@ -6,15 +6,16 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any, TypeVar
+from urllib.parse import quote
 
 from checker import Expected, Lease, Record, Run, leases_of
 from control_plane import ControlPlane
+from deployment import Deployment
 from kubelets import Kubelets
 from rig.api import Json, http, mesh
-from rig.cluster import NO_WAN, Local
+from rig.kit import Kit
 from rig.verdict import ROOT, need, until
 from rig.workspace import TOLLGATE
 
@@ -82,18 +83,14 @@ class Copy:
 
     def spawn(self) -> subprocess.Popen[str]:
         bed = self.bed
-        return bed.spawn(
-            self.name,
-            TOLLGATE,
-            "kubernetes",
-            f"--kubeconfig={bed.controllers_kubeconfig}",
-            f"--url={','.join(bed.url(agent) for agent in bed.named(role='agent'))}",
-            f"--sites={','.join(CELLS)}",
-            "--relay=fra=https://fra-relay.example:7400",
-            f"--outage={bed.outage_s}",
-            f"--metrics=127.0.0.1:{self.port}",
-            *self.options,
+        arguments = bed.deployment.arguments(
+            url=",".join(bed.url(agent) for agent in bed.named(role="agent")),
+            sites=",".join(CELLS),
+            metrics=f"127.0.0.1:{self.port}",
+            relay="fra=https://fra-relay.example:7400",
+            outage=str(bed.outage_s),
         )
+        return bed.spawn(self.name, TOLLGATE, *arguments, *self.options)
 
     def supervise(self) -> None:
         while True:
@@ -114,24 +111,34 @@ class Copy:
         return float(found[1]) if found else 0
 
 
-class Bed(Local):
+class Bed(Kit):
     def __init__(self, programs: Path) -> None:
         super().__init__()
         self.plane = ControlPlane(self, programs)
         self.outage_s = OUTAGE_S
         self.expected: dict[str, Expected] = {}
         self.cancelled_by_hand: set[str] = set()
+        self.ended_in_silence: set[str] = set()
+        self.crowd_uids: set[str] = set()
+        self.releases_seen: dict[str, float] = {}
         self.metrics_ports = itertools.count(self.ports(8))
 
     def open(self) -> None:
         topology = mesh(CELLS, CAPACITY["cores"], whole_resources=["gpus"], tenants=LIMITED)
         for site in topology["sites"]:
             site["resources"] = {name: CAPACITY[name] for name in ("memory_gb", "gpus")}
-        with ThreadPoolExecutor() as threads:
-            cells = threads.submit(self.up, topology, "--cells", 3, "--replicas", 3, *NO_WAN)
-            self.plane.start()
-            self.install()
-            cells.result()
+        hosts = {site: [f"127.0.0.{number}"] for number, site in enumerate(CELLS, 1)}
+        options = ("--cells", 3, "--replicas", 3)
+        first = self.configure(topology, hosts, *options)
+        grants = ("--name=jobs", "--grant=queries", "--tenant=*")
+        self.save("jobs.token", self.tollgate("token", "--file", self.kit / "tokens.json", *grants).stdout)
+        self.take_steps(first)
+        self.take_steps(self.configure(topology, hosts, *options))
+        self.plane.start()
+        self.install()
+        need(self.ready(), "the cells")
+        for cell in CELLS.values():
+            threading.Thread(target=self.watch_releases, args=(cell,), daemon=True).start()
         self.kubelets = Kubelets(self.plane)
         self.copies = [self.new_copy(f"controller-{n}") for n in (1, 2)]
         self.leading_copy()
@@ -145,10 +152,10 @@ class Bed(Local):
         files = [f"--filename={ROOT}/deploy/kubernetes/{name}.yaml" for name in ("controller", "policy")]
         applied = plane.kubectl("apply", "--warnings-as-errors", *files)
         need(applied.returncode == 0, f"the manifests to be applied: {applied.stderr}")
-        account = "/api/v1/namespaces/tollgate/serviceaccounts/tollgate-controller/token"
-        self.controllers_token = plane.sure("POST", account, {"spec": {"expirationSeconds": 86400}})["status"]["token"]
-        token_file = str(self.save("controller.token", self.controllers_token))
-        self.controllers_kubeconfig = plane.save_kubeconfig("controller", {"tokenFile": token_file})
+        files = [f"--from-file=token={self.folder}/jobs.token", f"--from-file={self.kit}/authority.pem"]
+        made = plane.kubectl("create", "secret", "generic", "tollgate-controller", "--namespace=tollgate", *files)
+        need(made.returncode == 0, f"the Secret: {made.stderr}")
+        self.deployment = Deployment(plane, self.folder / "pod")
         room = {"cpu": "1000", "memory": "10000G", "nvidia.com/gpu": "100", "pods": "1000"}
         for site, number in itertools.product(CELLS, (1, 2)):
             metadata = {"name": f"{site}-{number}", "labels": {"tollgate.dev/site": site}}
@@ -165,6 +172,10 @@ class Bed(Local):
 
     def leading_copy(self, but: Copy | None = None) -> Copy:
         return expect(lambda: [copy for copy in self.copies if copy != but and copy.metric("leader")], "leader")[0]
+
+    def send(self, number: int, *nodes: str) -> None:
+        for node in nodes:
+            self.running[node].send_signal(number)
 
     def create(self, job: Json, successes: int = 1, starts: float | None = None) -> Json:
         made = self.plane.sure("POST", path_of(job).rpartition("/")[0], job)
@@ -188,15 +199,33 @@ class Bed(Local):
     def started(self, job: Json, number: int = 1) -> Run:
         return expect(lambda: self.kubelets.of(job)[number - 1 :], f"pod {number} of {path_of(job)}")[0]
 
-    def told(self, job: Json, reason: str, words: str = "") -> None:
+    def events(self, job: Json) -> list[str]:
         meta = job["metadata"]
         path = f"/api/v1/namespaces/{meta['namespace']}/events?fieldSelector=involvedObject.uid={meta['uid']}"
+        return [f"{one['reason']}: {one['message']}" for one in self.plane.sure("GET", path)["items"]]
 
-        def events() -> list[str]:
-            return [f"{one['reason']}: {one['message']}" for one in self.plane.sure("GET", path)["items"]]
+    def told(self, job: Json, reason: str, words: str = "") -> None:
+        found = until(lambda: any(one.startswith(reason) and words in one for one in self.events(job)), PATIENCE_S)
+        assert found, f"{job['metadata']['name']} was not told '{reason}: {words}', but {self.events(job)}"
 
-        found = until(lambda: any(one.startswith(reason) and words in one for one in events()), PATIENCE_S)
-        assert found, f"{meta['name']} was not told '{reason}: {words}', but {events()}"
+    def line(self) -> tuple[list[Json], list[str]]:
+        """Every waiting query, and the cells that were silent."""
+        path = "/v1/queries?state=waiting"
+        pages = [self.get(path)]
+        while "next" in pages[-1]:
+            pages.append(self.get(f"{path}&cursor={quote(pages[-1]['next'], safe='')}"))
+        rows = [row for page in pages for row in page["queries"]]
+        return rows, [cell for page in pages for cell in page.get("missing_cells", [])]
+
+    def watch_releases(self, cell: str) -> None:
+        after = 0
+        while True:
+            status, page = self.call("GET", f"/v1/events?cell={cell}&after={after}&limit=5000", timeout_s=5)
+            for event in page["events"] if status == 200 else ():
+                after = event["seq"]
+                if event["type"] == "release":
+                    self.releases_seen.setdefault(event["id"], time.time())
+            time.sleep(0.5)
 
     def leases(self) -> dict[str, Lease]:
         events: list[Json] = []
@@ -205,10 +234,10 @@ class Bed(Local):
             while page := self.get(f"/v1/events?cell={cell}&after={after}&limit=5000")["events"]:
                 events += page
                 after = page[-1]["seq"]
-        return leases_of(events)
+        return leases_of(events, self.releases_seen)
 
     def record(self) -> Record:
         """Waits for every lease to end. One that a killed copy never heard of has to expire."""
-        until(lambda: all(lease.ends for lease in self.leases().values()), PATIENCE_S, 1)
+        until(lambda: self.leases().keys() <= self.releases_seen.keys(), PATIENCE_S, 1)
         runs = list(self.kubelets.runs.values())
-        return Record(dict(CAPACITY), self.expected, runs, self.leases(), self.cancelled_by_hand)
+        return Record(dict(CAPACITY), self.expected, runs, self.leases(), self.cancelled_by_hand, self.ended_in_silence)

@@ -6,7 +6,7 @@ import re
 import signal
 import time
 
-from bed import FOREVER, OUTAGE_S, Bed, expect, manifest, path_of
+from bed import FOREVER, OUTAGE_S, PATIENCE_S, Bed, expect, manifest, path_of
 from checker import Run
 from crowd import kill_the_controller
 from kubelets import path_of as path_of_pod
@@ -24,6 +24,19 @@ def behaving(job: Json, **notes: object) -> Json:
 
 def annotate(bed: Bed, job: Json, name: str, value: str | None) -> None:
     bed.plane.sure("PATCH", path_of(job), {"metadata": {"annotations": {f"tollgate.dev/{name}": value}}})
+
+
+def the_line_empties(bed: Bed) -> None:
+    """Only a query of the crowd may stay, whose copies were killed. Nobody may ask for it, so that it gets no room."""
+
+    def is_excused(row: Json) -> bool:
+        return row.get("reason") == "not_asked" and any(uid in row["id"] for uid in bed.crowd_uids)
+
+    def left() -> list[object]:
+        rows, silent = bed.line()
+        return [*(row for row in rows if not is_excused(row)), *silent]
+
+    assert until(lambda: not left(), PATIENCE_S), f"still in the line, or silent: {left()}"
 
 
 def the_manuals_job_runs(bed: Bed) -> None:
@@ -105,7 +118,7 @@ def the_policy_and_the_rights_hold(bed: Bed) -> None:
     )
     refused("PATCH", path_of_pod(gated), {"spec": {"schedulingGates": []}}, "removes the gate")
 
-    token = bed.controllers_token
+    token = bed.deployment.token
     refused("DELETE", path_of_pod(others), None, "only the pods of admitted Jobs", token)
     swapped = {"spec": {"containers": [containers[0] | {"image": "other"}]}}
     refused("PATCH", path_of_pod(pod), swapped, "what a pod runs", token)
@@ -127,7 +140,7 @@ def waiting_jobs_say_why_and_can_be_edited_or_deleted(bed: Bed) -> None:
     bed.delete(deleted)
     annotate(bed, edited, "inputs", "[{sites: [fra], gb: 1}]")
     assert bed.completes(edited)[0].site != "fra"
-    expect(lambda: not bed.get("/v1/queries?state=waiting")["queries"], "end of the old queries")
+    the_line_empties(bed)
     bed.kubelets.finish(bed.started(blocker))
 
 
@@ -240,6 +253,21 @@ def a_job_whose_cell_is_lost_is_suspended_in_time_and_moves(bed: Bed) -> None:
     bed.send(signal.SIGCONT, *replicas)
     bed.kubelets.finish(second)
     bed.completes(job)
+
+
+def a_job_ends_while_its_cell_is_silent(bed: Bed) -> None:
+    """After 25 to 30 s of silence, the cell may date the release before the pod's end."""
+    job = bed.create(manifest("unheard", 8, FOREVER, at="sin"))
+    run = bed.started(job)
+    replicas = bed.named(role="replica", cell="ap")
+    assert bed.get(f"/v1/queries/{run.query}")["may_run"], "its lease ended before the silence"
+    bed.send(signal.SIGSTOP, *replicas)
+    bed.ended_in_silence.add(run.query)
+    until(lambda: False, 26)
+    bed.kubelets.finish(run)
+    bed.completes(job)
+    bed.send(signal.SIGCONT, *replicas)
+    assert expect(lambda: bed.leases()[run.query].cause, "release") == "completed"
 
 
 def the_leader_stays_while_the_api_server_is_away(bed: Bed) -> None:
@@ -412,11 +440,69 @@ def a_job_that_waits_in_a_lost_cell_asks_another(bed: Bed) -> None:
     bed.told(job, "Waiting", "no_capacity")
     replicas = bed.named(role="replica", cell="ap")
     bed.send(signal.SIGSTOP, *replicas)
-    expect(lambda: bed.get("/v1/queries?state=waiting")["queries"], "query in another cell")
+    expect(lambda: any(job["metadata"]["uid"] in row["id"] for row in bed.line()[0]), "query elsewhere")
     bed.send(signal.SIGCONT, *replicas)
     bed.delete(job)
-    expect(lambda: not any(map(bed.get("/v1/queries?state=waiting").get, ("queries", "missing_cells"))), "empty line")
+    the_line_empties(bed)
     bed.kubelets.finish(bed.started(blocker))
+
+
+def a_refused_token_costs_only_time(bed: Bed) -> None:
+    file = bed.deployment.root / "etc/tollgate/token"
+    token = file.read_text()
+    lasting = bed.create(manifest("lasting", 8, FOREVER, at="iad"))
+    ending = bed.create(manifest("ending", WHOLE_SITE, FOREVER, at="fra"))
+    kept, ended = bed.started(lasting), bed.started(ending)
+    leader = bed.leading_copy()
+    failures = leader.metric("failures_total")
+    bed.save("draft", "unknown").rename(file)
+    expect(lambda: leader.metric("failures_total") > failures, "refusal")
+    behind = bed.create(manifest("behind-the-refusal", WHOLE_SITE, at="fra"))
+    bed.kubelets.finish(ended)
+    expect(lambda: "finalizers" not in bed.plane.sure("GET", path_of(ending))["metadata"], "try to release")
+    until(lambda: False, 20)  # A renewal falls due.
+    bed.save("draft", token).rename(file)
+    bed.completes(behind)
+    assert (cause := bed.leases()[ended.query].cause) == "completed", f"its lease ended as {cause}"
+    bed.told(behind, "Waiting", "refuses the controller's token")
+    bed.kubelets.finish(kept)
+    bed.completes(lasting)
+
+
+def a_job_that_is_deleted_before_it_starts_gives_its_room_back(bed: Bed) -> None:
+    """The controller may not resume the Job, and its token is refused when it first tries to release the room."""
+    role = "/apis/rbac.authorization.k8s.io/v1/clusterroles/tollgate-controller"
+    rules = bed.plane.sure("GET", role)["rules"]
+    fewer = [rule | {"verbs": ["get", "list", "watch"]} if "jobs" in rule["resources"] else rule for rule in rules]
+    bed.plane.sure("PATCH", role, {"rules": fewer})
+    job = manifest("unstarted", 8, at="fra")
+    expect(lambda: bed.plane.call("PATCH", path_of(job), {}, bed.deployment.token)[0] == 403, "loss of the right")
+    job["spec"]["template"]["spec"]["terminationGracePeriodSeconds"] = 30  # Its lease lasts 102 s.
+    job = bed.create(job, 0)
+    bed.told(job, "Refused", "refused to resume")
+    (query,) = (query for query in bed.leases() if job["metadata"]["uid"] in query)
+
+    def token_is_refused() -> bool:
+        probe = bed.create(manifest("probe", WHOLE_SITE + 1), 0)
+        events = expect(lambda: [one for one in bed.events(probe) if one.startswith(("Refused", "Waiting"))], "answer")
+        bed.delete(probe)
+        bed.gone(probe)
+        return any("refuses the controller's token" in event for event in events)
+
+    file = bed.deployment.root / "etc/tollgate/token"
+    token = file.read_text()
+    bed.save("draft", "unknown").rename(file)
+    expect(token_is_refused, "refusal")
+    leader = bed.leading_copy()
+    expect(lambda: leader.metric('jobs{phase="refused"}') == 1, "count of the refused Job")
+    bed.delete(job)
+    expect(lambda: leader.metric('jobs{phase="refused"}') == 0, "try to release")
+    assert token_is_refused()
+    assert not bed.leases()[query].cause, "its lease ended while the token was refused"
+    bed.save("draft", token).rename(file)
+    bed.plane.sure("PATCH", role, {"rules": rules})
+    cause = expect(lambda: bed.leases()[query].cause, "release")
+    assert cause == "cancelled", f"its lease ended as {cause}"
 
 
 SHORT = (
@@ -441,6 +527,9 @@ ALL = (
     a_change_of_the_outage_restarts_nothing,
     a_job_that_waits_in_a_lost_cell_asks_another,
     a_cancelled_query_is_queued_again,
+    a_refused_token_costs_only_time,
+    a_job_that_is_deleted_before_it_starts_gives_its_room_back,
+    a_job_ends_while_its_cell_is_silent,
     edits_that_no_policy_stops_keep_the_promises,
     the_leader_stays_while_the_api_server_is_away,
     a_job_outlasts_a_long_loss_of_the_control_plane,

@@ -12,6 +12,9 @@ from rig.api import Json
 DATES_DIFFER_S = 0.02
 """A cell's date follows its leader's clock, in whole milliseconds."""
 
+LONG_SILENCE_S = 10
+"""After a longer time with no leader, a cell can date its first events at the start of that time."""
+
 
 @dataclass
 class Run:
@@ -37,6 +40,12 @@ class Lease:
     start: float
     ends: list[float] = field(default_factory=list)
     cause: str = ""
+    dated_early_s: float = 0
+
+    def release(self, dated: float, seen: float) -> None:
+        """If it was first read long after its date, it came at some time between the two."""
+        self.dated_early_s = seen - dated if seen - dated > LONG_SILENCE_S else 0
+        self.ends.append(dated + self.dated_early_s)
 
 
 @dataclass
@@ -55,9 +64,12 @@ class Record:
     leases: dict[str, Lease]
     cancelled_by_hand: set[str]
     """Their releases are in the history at once, while their room is kept until the holder has stopped."""
+    ended_in_silence: set[str]
+    """They were held when their cell was frozen, and their pods ended before it woke. So no date is needed."""
 
 
-def leases_of(events: Iterable[Json]) -> dict[str, Lease]:
+def leases_of(events: Iterable[Json], seen: dict[str, float]) -> dict[str, Lease]:
+    """`seen` says when each release could first be read."""
     leases: dict[str, Lease] = {}
     for event in events:
         whole, _, fraction = event["time"].rstrip("Z").partition(".")
@@ -71,8 +83,9 @@ def leases_of(events: Iterable[Json]) -> dict[str, Lease]:
             holds = {"cores": cores, **reserved.get("resources", {}).get(site, {})}
             leases[event["id"]] = Lease(query["tenant"], site, holds, preemptible, when)
         elif event["type"] == "release":
-            leases[event["id"]].ends.append(when)
-            leases[event["id"]].cause = event["cause"]
+            lease = leases[event["id"]]
+            lease.release(when, seen.get(event["id"], when))
+            lease.cause = event["cause"]
     return leases
 
 
@@ -125,6 +138,8 @@ def each_pod_has_a_lease(record: Record) -> Iterator[str]:
                 yield f"misplaced: {run} ran under {lease}"
             if run.start < lease.start - DATES_DIFFER_S or run.end > end + DATES_DIFFER_S:
                 yield f"no lease: {run} was outside {lease}"
+            elif run.end > end - lease.dated_early_s + DATES_DIFFER_S and query not in record.ended_in_silence:
+                yield f"undecided: {run} ended after the date of the release of {lease}, and before that was read"
         for resource in record.capacity:
             if peak(runs, resource) > lease.holds.get(resource, 0):
                 yield f"too large: the pods of {query} used {peak(runs, resource)} {resource} of {lease.holds}"
@@ -148,16 +163,23 @@ def missed_faults(sound: Record) -> list[str]:
         for n, run in enumerate(sound.runs)
         if run.outcome == "succeeded"
         and not sound.leases[run.query].preemptible
-        and run.query not in sound.cancelled_by_hand
+        and run.query not in sound.cancelled_by_hand | sound.ended_in_silence
     )
     run = sound.runs[index]
     crowd = [replace(run, pod=f"extra-{n}") for n in range(int(sound.capacity["cores"] / run.needs["cores"]))]
+
+    def release_early(record: Record, read_after_s: float) -> None:
+        lease = record.leases[run.query]
+        lease.ends.clear()
+        lease.release(run.end - 0.1, run.end - 0.1 + read_after_s)
+
     faults: list[tuple[str, Callable[[Record], object]]] = [
         ("run twice", lambda record: record.runs.append(replace(run, start=run.end, end=run.end))),
         ("lost", lambda record: record.runs.pop(index)),
         ("overbooked", lambda record: record.runs.extend(crowd)),
         ("no lease", lambda record: record.leases.pop(run.query)),
-        ("no lease", lambda record: setattr(record.leases[run.query], "ends", [run.end - 0.1])),
+        ("no lease", lambda record: release_early(record, 1)),
+        ("undecided", lambda record: release_early(record, LONG_SILENCE_S + 1)),
         ("no lease", lambda record: setattr(record.leases[run.query], "start", run.start + 0.1)),
         ("misplaced", lambda record: setattr(record.runs[index], "site", "elsewhere")),
         ("misplaced", lambda record: setattr(record.leases[run.query], "tenant", "another")),

@@ -27,20 +27,20 @@ class ControlPlane:
         self.port = work.ports(3)
         self.token = secrets.token_hex(16)
         self.authority = work.folder / "certificates/apiserver.crt"
-        self.kubeconfig = self.save_kubeconfig("admin", {"token": self.token})
+        self.kubeconfig = self.save_kubeconfig()
         self.connections = threading.local()
 
-    def save_kubeconfig(self, name: str, user: Json) -> Path:
+    def save_kubeconfig(self) -> Path:
         cluster = {"server": f"https://127.0.0.1:{self.port}", "certificate-authority": str(self.authority)}
         config = {
             "apiVersion": "v1",
             "kind": "Config",
             "current-context": "trial",
-            "contexts": [{"name": "trial", "context": {"cluster": "trial", "user": name}}],
+            "contexts": [{"name": "trial", "context": {"cluster": "trial", "user": "admin"}}],
             "clusters": [{"name": "trial", "cluster": cluster}],
-            "users": [{"name": name, "user": user}],
+            "users": [{"name": "admin", "user": {"token": self.token}}],
         }
-        return self.work.save(f"{name}.kubeconfig", config)
+        return self.work.save("admin.kubeconfig", config)
 
     def start(self) -> None:
         clients, peers = (f"http://127.0.0.1:{self.port + n}" for n in (1, 2))

@@ -80,7 +80,7 @@ def run(bed: Bed, count: int, faults: tuple[Callable[[Bed], None], ...]) -> None
     """The Jobs come in waves, and each fault strikes while some run and others wait."""
     dice = random.Random(1)
     jobs = [job_of(number, dice) for number in range(count)]
-    uids: set[str] = set()
+    uids = bed.crowd_uids
 
     def succeeded() -> int:
         with bed.kubelets.lock:

@@ -35,10 +35,13 @@ def steps_of(names: list[str]) -> dict[str, Step]:
 
 def judge(bed: Bed) -> list[str]:
     record = bed.record()
-    audit = bed.tollgate("audit", "--dir", bed.dir, check=False)
+    access = ("--ca", bed.kit / "authority.pem", "--token-file", bed.kit / "operator.token")
+    audit = bed.tollgate("audit", "--dir", bed.kit, *access, check=False)
     print(audit.stdout, audit.stderr)
     endings = dict(Counter(lease.cause for lease in record.leases.values()))
     print(f"{len(record.jobs)} Jobs ran {len(record.runs)} pods under {len(record.leases)} leases: {endings}.")
+    if early := sorted(round(lease.dated_early_s) for lease in record.leases.values() if lease.dated_early_s):
+        print(f"These releases were first read so many seconds after their dates: {early}.")
     for site, runs in sorted(grouped(record.runs, lambda run: run.site).items()):
         reserved = [run for run in runs if run.query not in record.leases or not record.leases[run.query].preemptible]
         print(f"{site} ran at most", {name: peak(reserved, name) for name in record.capacity}, "of", record.capacity)

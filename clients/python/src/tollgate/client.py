@@ -23,7 +23,8 @@ class Client:
 
     `token_file` and `ca_file` are read again as they change. `follow_speeds` says that the program keeps its work to
     `Reservation.speed`. Without it, every query reserves in full. With it, more of them end on time. It is off since a
-    program that ignores speeds would use cores that are not its own. See journal/holders-and-speeds.md.
+    program that ignores speeds would use cores that are not its own. Turn it on once the program obeys them.
+    See journal/holders-and-speeds.md.
     With `stand_in`, a second process renews the leases while a call keeps the interpreter's lock.
     """
 

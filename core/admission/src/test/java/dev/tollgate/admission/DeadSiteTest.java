@@ -96,6 +96,33 @@ class DeadSiteTest {
         assertThat(cell.toldToWait).isEmpty();
     }
 
+    /** Each site falls silent just before the query is placed there, until its time is over. The dearest never does. */
+    @Test
+    void aQueryThatCanDoWithoutTheSilentSitesIsNotRefusedForThem() {
+        OneCell star = new OneCell(
+                new Topology(
+                        IntStream.range(0, 5)
+                                .mapToObj(site -> new Site("s" + site, "r", 10, 10))
+                                .toList(),
+                        IntStream.range(1, 5)
+                                .mapToObj(site -> new Link("s0", "s" + site, 10, 0.02 * site, 10))
+                                .toList()),
+                LearnedPricing.policy());
+        Query query = reading("q", "s0").toBuilder()
+                .computeSites(List.of("s1", "s2", "s3", "s4"))
+                .build();
+        star.at(4.99, () -> star.deadSites.add("s1"));
+        star.submit(5, query, 1);
+        star.at(5.45, () -> star.deadSites.add("s2"));
+        star.at(6.05, () -> star.deadSites.add("s3"));
+        star.runUntil(7);
+        assertThat(star.results.get("q").outcome()).isEqualTo("Overloaded");
+
+        star.submit(7.5, query, 1);
+        star.runUntil(8);
+        assertThat(star.results.get("q").outcome()).isEqualTo("admit");
+    }
+
     private void ask(double atS, Query query, long number) {
         Request submit = new Request.Submit(query, 10_000, new Request.Asker(number, false));
         cell.at(atS, () -> cell.leader.request(submit, answer -> {}, cell.now()));

@@ -28,6 +28,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Orders of events that once broke a promise. The leader is that of cell 1 of 4, and cell n owns only site sn. */
 class LateInputsTest implements Outbox {
@@ -315,6 +317,26 @@ class LateInputsTest implements Outbox {
         settle();
         passWithLiveSites(100);
         assertThat(proposed).anyMatch(Entry.Admit.class::isInstance).noneMatch(Entry.Reject.class::isInstance);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, true", "400, false"})
+    void aLateLoanRefusesOnlyAQueryThatGaveItAllItsTime(int fullForMs, boolean isRefused) {
+        hearOfUse(fullForMs > 0 ? 10_000 : 0);
+        List<Answer> answers =
+                send(new Request.Submit(Query.of("q@s1", 10, List.of(Input.of(List.of("s0"), 1, 10))), 10_000));
+        for (int passed = 0; passed < 1800; passed += 100) {
+            hearOfUse(passed < fullForMs ? 10_000 : 0);
+            passWithLiveSites(100);
+            settle();
+        }
+
+        if (isRefused) {
+            assertThat(((Decision.Rejection) decisionAmong(answers)).reason()).isEqualTo(Reasons.UNREACHABLE);
+        } else {
+            assertThat(answers).singleElement().isInstanceOf(Answer.Overloaded.class);
+            assertThat(proposed).noneMatch(Entry.Reject.class::isInstance);
+        }
     }
 
     @Test

@@ -203,6 +203,44 @@ class NamedResourcesTest {
     }
 
     @ParameterizedTest
+    @ValueSource(longs = {Long.MAX_VALUE, 90_000})
+    void aQueryMayShrinkAResourceThatNoSiteListsAnyMore(long healthyMillicores) {
+        cell.healthyMillicores = healthyMillicores;
+        Topology without = new Topology(
+                TOPOLOGY.sites().stream()
+                        .map(site -> site.withResources(Map.of()))
+                        .toList(),
+                TOPOLOGY.links());
+        cell.submit(0, at("old", "a", "memory_gb", 50), LONG_S);
+        cell.at(1, () -> cell.leader.request(new Request.Amend(without, 1), answer -> {}, cell.now()));
+        cell.submit(2, at("fresh", "a", "memory_gb", 1), LONG_S);
+        cell.submit(2, at("misspelt", "a", "memory", 40).withReplaces("old"), LONG_S);
+        cell.submit(3, at("larger", "a", "memory_gb", 51).withReplaces("old"), LONG_S);
+        cell.submit(6, at("smaller", "a", "memory_gb", 40).withReplaces("old"), LONG_S);
+        cell.runUntil(9);
+
+        assertThat(cell.results.get("smaller").outcome()).isEqualTo("admit");
+        assertThat(placement("smaller").reserved().thousandths()).isEqualTo(Map.of("a/memory_gb", 40_000L));
+        assertThat(rejection("larger").reason()).isEqualTo(Reasons.NEVER_FITS);
+        assertThat(cell.results.get("fresh").outcome()).isEqualTo("Invalid");
+        assertThat(cell.results.get("misspelt").outcome()).isEqualTo("Invalid");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a, b, false", "c, c, true"})
+    void aResourceIsBlamedOnlyIfThereWouldBeASiteWithoutIt(String first, String second, boolean isBlamed) {
+        List<Input> inputs = List.of(
+                new Input("", List.of(first), 1, 1, 0, true, null, List.of(first), null, Map.of("memory_gb", 1.0)),
+                new Input("", List.of(second), 1, 1, 0, true, null, List.of(second), null, Map.of()));
+        cell.submit(0, Query.builder("q", 10, inputs).singleSite(true).build(), LONG_S);
+        cell.runUntil(1);
+
+        assertThat(rejection("q").reason()).isEqualTo(Reasons.NEVER_FITS);
+        assertThat(rejection("q").message()).contains("single_site");
+        assertThat(rejection("q").message().contains("has memory_gb")).isEqualTo(isBlamed);
+    }
+
+    @ParameterizedTest
     @CsvSource({"memory, 1, no site has", "gpus, 1.5, whole number"})
     void aBadAmountIsInvalid(String name, double amount, String problem) {
         cell.submit(0, at("bad", "a", name, amount), LONG_S);

@@ -15,6 +15,11 @@ public final class Policies {
 
     private static final Map<String, Policy> BY_NAME = new LinkedHashMap<>();
 
+    // The others show what the default, and each of its mechanisms, is worth. None is the default, since none does
+    // better
+    // overall: on the workload day, cheapest refuses 7.99% of the value, and the default 0.92%. Choose one in a replay,
+    // to
+    // compare. See journal/prices.md.
     static {
         BY_NAME.put(DEFAULT, LearnedPricing.policy());
         BY_NAME.put("local", FixedPricing.local());

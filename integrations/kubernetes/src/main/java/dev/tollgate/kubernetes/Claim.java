@@ -5,8 +5,11 @@ import static java.util.Objects.requireNonNullElse;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class Claim {
     private static final long LONGEST_ELECTION_NS = 15_000_000_000L;
     private static final long FIRST_ANSWER_NS = 1_000_000_000L;
+    private static final Executor SOON = CompletableFuture.delayedExecutor(5, TimeUnit.SECONDS);
 
     final int attempt;
 
@@ -82,6 +86,12 @@ final class Claim {
         return failure instanceof TollgateException refused && (refused.status() == 404 || refused.status() == 410);
     }
 
+    /** Whether it asked for room, and got a refusal of the token in place of a decision. */
+    boolean wasTurnedAway() {
+        Throwable fault = failure;
+        return asked != null && fault != null && Faults.isOfToken(fault);
+    }
+
     /**
      * For a query that may wait in a silent cell. If new IDs have gone to another cell for longer than an election takes,
      * this one has lost its home.
@@ -107,8 +117,11 @@ final class Claim {
         return sinceNs != null && System.nanoTime() - sinceNs > LONGEST_ELECTION_NS;
     }
 
-    /** Frees its room, or takes it out of the line. The future never fails: a lease that nobody could end expires. */
-    CompletableFuture<?> end(boolean completed) {
+    /**
+     * Frees its room, or takes it out of the line. The future completes after the first try, and never fails. Further tries
+     * go on for {@code lease}, by when the room is free anyway.
+     */
+    CompletableFuture<?> end(boolean completed, Duration lease) {
         String asking;
         CompletableFuture<Reservation> open;
         synchronized (this) {
@@ -122,8 +135,19 @@ final class Claim {
         if (!open.cancel(false)) {
             var unused = open.thenAccept(Reservation::abandon);
         }
-        return (completed ? client.completeAs(JobQuery.HOLDER, asking, null) : client.cancelAs(JobQuery.HOLDER, asking))
-                .handle((record, fault) -> fault == null);
+        return release(asking, completed, System.nanoTime() + lease.toNanos());
+    }
+
+    private CompletableFuture<?> release(String whole, boolean completed, long untilNs) {
+        return (completed ? client.completeAs(JobQuery.HOLDER, whole, null) : client.cancelAs(JobQuery.HOLDER, whole))
+                .handle((record, fault) -> {
+                    if (fault != null && Faults.mayPass(fault) && System.nanoTime() - untilNs < 0) {
+                        SOON.execute(() -> {
+                            var unused = release(whole, completed, untilNs);
+                        });
+                    }
+                    return fault == null;
+                });
     }
 
     private synchronized void submit(JobQuery query, String suffix) {

@@ -144,7 +144,7 @@ final class JobKeeper {
         }
         state = written.isBehind(state) ? state : written;
         Admission admission = state.admission();
-        dropClaimIfPassed(admission);
+        dropClaimIfPassed(job, admission);
         if (admission == null) {
             queue(job);
         } else if (admission.stopping() != null || known.isGone() || Jobs.isOver(job)) {
@@ -156,18 +156,19 @@ final class JobKeeper {
         }
     }
 
-    private void dropClaimIfPassed(@Nullable Admission admission) {
+    private void dropClaimIfPassed(Job job, @Nullable Admission admission) {
         Claim held = claim;
         if (held != null
                 && (held.attempt < state.attempt()
                         || (admission != null && !admission.id().equals(held.id())))) {
-            dropClaim(held);
+            dropClaim(job, held);
         }
     }
 
-    private void dropClaim(Claim held) {
+    private void dropClaim(Job job, Claim held) {
         if (release == null) {
-            var unused = held.end(false);
+            // While the token is refused, each waiting Job is turned away every minute. Retries would pile up.
+            var unused = held.end(false, held.wasTurnedAway() ? Duration.ZERO : leaseOf(job));
         }
         claim = null;
         release = null;
@@ -195,7 +196,7 @@ final class JobKeeper {
 
     private void leave(Job job, @Nullable Claim held) {
         if (held != null) {
-            dropClaim(held);
+            dropClaim(job, held);
         }
         if (!known.isGone() && job.hasFinalizer(Names.FINALIZER)) {
             save(job, state);
@@ -237,7 +238,7 @@ final class JobKeeper {
             String site = asked.homeSite();
             fail(job, Reason.INVALID, Names.PREFIX + "inputs: '" + site + "' is not a site's name.", AFTER_REFUSAL);
         } else if (failure != null) {
-            fail(job, Reason.WAITING, "Its query failed. " + failure.getMessage(), AFTER_FAULT);
+            fail(job, Reason.WAITING, Faults.explain(failure, "Its query failed."), AFTER_FAULT);
         } else if (decided == null) {
             if (held.hasLostItsHome()) {
                 nextAttempt(job);
@@ -389,7 +390,7 @@ final class JobKeeper {
             if (!known.isGone() && !Jobs.isOver(job) && !Jobs.isSuspended(job)) {
                 save(job, state);
             } else if (new JobPods(around, job, admission).haveGone(known.isGone() || job.isMarkedForDeletion())) {
-                release = held.end(Jobs.hasFinished(job));
+                release = held.end(Jobs.hasFinished(job), leaseOf(job));
                 var unused = release.thenRun(wake);
                 if (Jobs.hasMissedDeadline(job) && !Objects.equals(admission.deadlineS(), admission.ownDeadlineS())) {
                     long ranS = requireNonNullElse(admission.deadlineS(), 0L);
@@ -449,6 +450,10 @@ final class JobKeeper {
     private Timing timing(Job job) {
         Admission admission = state.admission();
         return new Timing(admission == null ? around.settings().outageS() : admission.outageS(), Jobs.graceS(job));
+    }
+
+    private Duration leaseOf(Job job) {
+        return Duration.ofSeconds(timing(job).leaseS());
     }
 
     private static double remainingS(Reservation lease) {

@@ -25,7 +25,7 @@ final class LatestTopology {
         try {
             view = tollgate.topology().join();
         } catch (CompletionException fault) {
-            whyUnknown = "Tollgate does not answer. " + fault.getMessage();
+            whyUnknown = Faults.explain(fault, "Tollgate does not answer.");
             throw fault;
         }
         if (view.version() <= version) {

@@ -46,7 +46,8 @@ final class WaitReasons {
                 cursor = list.next();
             }
         } catch (CompletionException fault) {
-            unlisted.values().forEach(waiting -> waiting.tell("Tollgate does not answer."));
+            String why = Faults.explain(fault, "Tollgate does not answer.");
+            unlisted.values().forEach(waiting -> waiting.tell(why));
             throw fault;
         }
         if (!silent.isEmpty()) {

@@ -284,6 +284,22 @@ class IcebergTest {
         assertThat(plain("SELECT id FROM ice.db." + kept)).hasSize(7);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, -1})
+    void anExpiryWithNoThreadsToDeleteIsRefusedAsInPlainSpark(int threads) throws IOException {
+        String table = "threads" + Math.abs(threads);
+        create(table, "far", "'a' = 'b'");
+        plain("TRUNCATE TABLE ice.db." + table);
+        List<Path> files = files();
+        String sql = "CALL ice.system.expire_snapshots('db.%s', TIMESTAMP '2999-01-01', max_concurrent_deletes => %d)"
+                .formatted(table, threads);
+        String why = "max_concurrent_deletes should have value > 0, value: " + threads;
+
+        assertThatThrownBy(() -> plain(sql)).hasMessage(why);
+        assertThatThrownBy(() -> spark.sql(sql)).hasMessage(why);
+        assertThat(files()).isEqualTo(files);
+    }
+
     @Test
     void aCompactionTakesAFilter() {
         String sql =

@@ -59,7 +59,7 @@ public final class LocalSpark {
         return conf;
     }
 
-    private static SparkSession.Builder builder(Path warehouse, Consumer<SparkSessionExtensions> rules) {
+    public static SparkSession.Builder builder(Path warehouse, Consumer<SparkSessionExtensions> rules) {
         return SparkSession.builder()
                 .withExtensions(extensions -> {
                     rules.accept(extensions);

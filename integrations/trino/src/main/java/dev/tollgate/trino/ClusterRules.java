@@ -21,7 +21,8 @@ public final class ClusterRules {
         Residency residency = Residency.of(catalog, config.residency());
         if (config.residency().metastores().isEmpty()) {
             throw new InvalidInputException(
-                    "residency.metastores", "is missing, so the rules would deny every catalog. See docs/trino.md.");
+                    "residency.metastores",
+                    "is missing, so the rules would deny every catalog. See docs/trino-residency.md.");
         }
         byte[] plugin = Files.readAllBytes(pluginJar());
         String rules = RulesText.write(residency.rules());

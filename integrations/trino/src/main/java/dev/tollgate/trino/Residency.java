@@ -111,7 +111,7 @@ record Residency(Catalog catalog, Rules rules, String digest, boolean anyRule, S
             throw new InvalidInputException(
                     "residency.metastores",
                     "does not say which of Trino's catalogs reach " + name + ", which has allowed_sites. List them"
-                            + " in the router's file, and install what tollgate trino-rules writes. See docs/trino.md.");
+                            + " in the router's file, and install what tollgate trino-rules writes. See docs/trino-residency.md.");
         }
     }
 }

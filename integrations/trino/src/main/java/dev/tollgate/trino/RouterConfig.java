@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param gateway null if the router is not to ask it which clusters are switched on
  * @param site where the router is, which makes the nearest cell its queries' home; null for a cell near each query
- * @param sharedSpooling whether any cluster can serve any other's spooled segments
+ * @param sharedSpooling whether any cluster can serve any other's spooled segments. Clients may then fetch large results
+ *     from the store, and not through the coordinator. It is off by default, since a segment's address names no cluster,
+ *     and a wrong one cannot read it. Turn it on if all clusters share a spooling store and key. See journal/trino.md.
  */
 public record RouterConfig(
         Address listen,

@@ -10,7 +10,7 @@ import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.model.Estate;
 import dev.tollgate.replica.raft.Consensus;
-import dev.tollgate.replica.raft.Epochs;
+import dev.tollgate.replica.raft.ratis.Epochs;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.Shed;

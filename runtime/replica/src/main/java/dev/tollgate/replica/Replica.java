@@ -30,12 +30,13 @@ import dev.tollgate.replica.archive.EarlierGenerations;
 import dev.tollgate.replica.archive.Grace;
 import dev.tollgate.replica.archive.WholeHistory;
 import dev.tollgate.replica.raft.Consensus;
-import dev.tollgate.replica.raft.CoreSupply;
-import dev.tollgate.replica.raft.Duty;
-import dev.tollgate.replica.raft.Epochs;
-import dev.tollgate.replica.raft.Hearing;
-import dev.tollgate.replica.raft.Members;
-import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.raft.machine.ConsensusListener;
+import dev.tollgate.replica.raft.peers.CoreSupply;
+import dev.tollgate.replica.raft.peers.Duty;
+import dev.tollgate.replica.raft.peers.Members;
+import dev.tollgate.replica.raft.ratis.Epochs;
+import dev.tollgate.replica.raft.ratis.RaftTuning;
+import dev.tollgate.replica.raft.recovery.Hearing;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.HistorySize;
 import dev.tollgate.replica.store.Identity;
@@ -114,18 +115,23 @@ public final class Replica implements AutoCloseable {
     static Replica start(NodeConfig config, Path ticket, Policy policy, Network network, RaftTuning tuning)
             throws IOException {
         Replica replica = new Replica(config, ticket, policy, network, tuning);
-        try {
-            replica.consensus.start();
-        } catch (IOException | RuntimeException fault) {
-            replica.close();
-            throw replica.explain("cannot start", fault);
-        }
-        replica.leaderThread.start();
-        replica.inquiries.start();
-        if (replica.archiver != null) {
-            replica.archiver.start();
-        }
+        replica.startParts();
         return replica;
+    }
+
+    /** A part that fails at once has the replica closed, which must wait until all have started. */
+    private synchronized void startParts() throws IOException {
+        try {
+            consensus.start();
+        } catch (IOException | RuntimeException fault) {
+            close();
+            throw explain("cannot start", fault);
+        }
+        leaderThread.start();
+        inquiries.start();
+        if (archiver != null) {
+            archiver.start();
+        }
     }
 
     private Replica(NodeConfig config, Path ticket, Policy policy, Network network, RaftTuning tuning)
@@ -421,7 +427,7 @@ public final class Replica implements AutoCloseable {
     }
 
     /** Joins the leader to the log and the network. */
-    private final class Wiring implements Outbox, Consensus.Listener {
+    private final class Wiring implements Outbox, ConsensusListener {
         private final PlannerPool planners =
                 new PlannerPool(Runtime.getRuntime().availableProcessors(), () -> leaderThread.wake());
         private final Network network;

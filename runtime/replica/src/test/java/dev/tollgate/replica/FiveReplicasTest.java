@@ -3,7 +3,7 @@ package dev.tollgate.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Decision;
-import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.raft.ratis.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Position;
 import dev.tollgate.replica.store.Starts;

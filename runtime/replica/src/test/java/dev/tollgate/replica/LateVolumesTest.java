@@ -2,7 +2,7 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.raft.recovery.Hearing;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.DataFolder;
 import java.io.IOException;

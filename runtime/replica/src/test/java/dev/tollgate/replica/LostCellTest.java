@@ -7,7 +7,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
-import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.raft.recovery.Hearing;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.OperatorOverride;

@@ -9,10 +9,11 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Estate;
 import dev.tollgate.replica.raft.Consensus;
-import dev.tollgate.replica.raft.Epochs;
-import dev.tollgate.replica.raft.Hearing;
-import dev.tollgate.replica.raft.Members;
-import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.raft.machine.ConsensusListener;
+import dev.tollgate.replica.raft.peers.Members;
+import dev.tollgate.replica.raft.ratis.Epochs;
+import dev.tollgate.replica.raft.ratis.RaftTuning;
+import dev.tollgate.replica.raft.recovery.Hearing;
 import dev.tollgate.replica.store.CheckpointForgery;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.DataFolder;
@@ -36,7 +37,7 @@ import java.util.concurrent.TimeUnit;
  * Writes a cell's log as a release before this one would. This release's leader decides nothing below feature level 4, so
  * here the replicas run with no leader's thread, and the test proposes the records. Real replicas can then open the folders.
  */
-final class OldRelease implements Consensus.Listener {
+final class OldRelease implements ConsensusListener {
     final List<Consensus> replicas = new ArrayList<>();
     final List<DataFolder> folders = new ArrayList<>();
     final List<Closeable> claims = new ArrayList<>();

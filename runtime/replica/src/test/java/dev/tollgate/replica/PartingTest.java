@@ -17,7 +17,7 @@ import dev.tollgate.model.QueryRecord;
 import dev.tollgate.objects.ObjectInfo;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.raft.Consensus;
-import dev.tollgate.replica.raft.Duty;
+import dev.tollgate.replica.raft.peers.Duty;
 import dev.tollgate.replica.store.CellArchive;
 import dev.tollgate.replica.store.CheckpointForgery;
 import dev.tollgate.replica.store.DataFolder;

@@ -5,7 +5,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
-import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.raft.ratis.RaftTuning;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

@@ -7,7 +7,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
-import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.raft.ratis.RaftTuning;
 import dev.tollgate.replica.store.DataFolder;
 import java.io.IOException;
 import java.net.InetAddress;

@@ -3,8 +3,8 @@ package dev.tollgate.replica;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Decision;
-import dev.tollgate.replica.raft.Hearing;
-import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.raft.ratis.RaftTuning;
+import dev.tollgate.replica.raft.recovery.Hearing;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Folders;

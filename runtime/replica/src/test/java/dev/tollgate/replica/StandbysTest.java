@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.FeatureLevel;
-import dev.tollgate.replica.raft.Duty;
+import dev.tollgate.replica.raft.peers.Duty;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -3,7 +3,7 @@ package dev.tollgate.replica;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.raft.recovery.Hearing;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Position;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Revocations;
+import dev.tollgate.replica.raft.ratis.RaftTls;
 import dev.tollgate.replica.wire.SharedPort;
 import dev.tollgate.replica.wire.Wire;
 import dev.tollgate.replica.wire.WireTls;
@@ -187,9 +188,7 @@ class WireTest {
     private WireTls tls(String name, Certificates issuer, Certificates trusted, String host) throws Exception {
         Tls tls = new Tls(issuer.issue(root.resolve(name), trusted, host));
         toClose.add(tls);
-        var forWires = Class.forName("dev.tollgate.replica.raft.RaftTls").getDeclaredMethod("forWires", Tls.class);
-        forWires.setAccessible(true);
-        return (WireTls) forWires.invoke(null, tls);
+        return RaftTls.forWires(tls);
     }
 
     private static BytesValue bytes(int size, Random random) {

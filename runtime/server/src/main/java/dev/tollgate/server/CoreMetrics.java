@@ -1,6 +1,6 @@
 package dev.tollgate.server;
 
-import dev.tollgate.replica.raft.CoreSupply;
+import dev.tollgate.replica.raft.peers.CoreSupply;
 import dev.tollgate.server.http.Metrics;
 import dev.tollgate.server.routing.LocalReplica;
 import java.util.function.DoubleSupplier;

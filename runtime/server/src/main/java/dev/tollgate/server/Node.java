@@ -7,7 +7,7 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;
-import dev.tollgate.replica.raft.Duty;
+import dev.tollgate.replica.raft.peers.Duty;
 import dev.tollgate.server.http.Authenticator;
 import dev.tollgate.server.http.HttpFront;
 import dev.tollgate.server.http.Metrics;

@@ -207,6 +207,18 @@ class TopologyTest {
     }
 
     @Test
+    void aMoveThatIsBuiltOnAnotherVersionGets409() throws Exception {
+        start(FIRST, eu, us, ap);
+        var otherwise = eu.answers;
+        eu.answers = request -> request instanceof Request.Assign
+                ? new Answer.Invalid("base_version", "is 7, but version 1 is in force. Edit that one.")
+                : otherwise.apply(request);
+        Calls.Reply reply = answered(() -> agent.put("/v1/cells/us?base_version=7", "{\"sites\": [\"fra\"]}"));
+        assertThat(reply.at("/field")).isEqualTo("base_version");
+        assertThat(reply.status()).isEqualTo(409);
+    }
+
+    @Test
     void nothingMovesToACellThatIsDown() throws Exception {
         start(FIRST, eu, us);
         eu.holds = Request.Assign.class::isInstance;

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  * @param path a local folder, or a prefix of a bucket as {@code s3://BUCKET/PREFIX?endpoint=URL&region=REGION}
  * @param allowedSites the only sites that its bytes may cross or reach, or null for any
  * @param tenants the only ones whose IDs may read it. Null stands for all, but only on loopback.
- * @param immutable the operator's word that no file in it is changed in place, or read before it is whole
+ * @param immutable the operator's word that no file in it is changed in place, or read before it is whole. The relay then
+ *     needs no CAP_LEASE, and serves any file system. It is off by default, since a wrong word lets a reader get a
+ *     half-written file. Turn it on for a mounted object store, or an Iceberg table. See journal/file-versions.md.
  * @param credentialsFile the keys to a bucket, on the relay's host
  */
 public record ExposedFolder(

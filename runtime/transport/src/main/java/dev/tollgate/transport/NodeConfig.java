@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param peers the other nodes, at the addresses by which this node reaches them
  * @param security null only if every address is on loopback
  * @param relay set for a relay alone
- * @param standbys set at the replicas of a cell that has some
- * @param archive set at the replicas of a cell that has one
+ * @param standbys set at the replicas of a cell that has some. The option --standbys says when to have them.
+ * @param archive set at the replicas of a cell that has one. The option --archive says when to have it.
  */
 public record NodeConfig(
         String name,
@@ -135,7 +135,9 @@ public record NodeConfig(
      *
      * @param urls of the nodes that it asks about leases, in turn
      * @param scale one byte stands for this many of a reserved rate: 1, but for a testbed
-     * @param spareUpTo the share of a link's rate that spare bytes may fill, or null for all that is not headers
+     * @param spareUpTo the share of a link's rate that spare bytes may fill, or null for all that is not headers. A share
+     *     leaves room for traffic that the relay does not see. There is none by default, since that room stays idle
+     *     otherwise. Set it on policed links, or where outside traffic shares them. See journal/spare-links.md.
      */
     public record Relay(
             List<ExposedFolder> folders,

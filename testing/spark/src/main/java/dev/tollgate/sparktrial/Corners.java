@@ -4,6 +4,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.StreamSupport;
 
 /** The less usual plans and ways to read a result, each compared with plain Spark. */
 record Corners(Trial trial) {
@@ -52,7 +53,7 @@ record Corners(Trial trial) {
         }
     }
 
-    /** A table of CSV files at fra, most of whose cores are taken. */
+    /** A table of CSV files at fra, which has one core fewer free than the quarter of a site that its scan asks for. */
     private void splitOverSites(Analyst analyst) throws Exception {
         String table = "CREATE TABLE many (id BIGINT, carrier STRING) USING csv LOCATION '"
                 + trial.lake.root().resolve("written/many") + "'";
@@ -63,7 +64,8 @@ record Corners(Trial trial) {
         trial.estate.bill("");
         Path hog = Files.writeString(
                 trial.lake.root().resolve("hog.yaml"),
-                "{id: hog, duration_s: 60, value: 1e9, lease_s: 600, compute_sites: [fra], inputs: [{sites: [fra], gb: 0, cores: 9}]}");
+                "{id: hog, duration_s: 60, value: 1e9, lease_s: 600, compute_sites: [fra], inputs: [{sites: [fra], gb: 0, cores: %d}]}"
+                        .formatted(Estate.CORES - (Estate.CORES / 4 - 1)));
         trial.estate.tollgate("submit", hog);
         compare(analyst, "split", "SELECT carrier, count(*), sum(id) FROM many GROUP BY 1 ORDER BY 1");
         trial.estate.tollgate("cancel", "hog");
@@ -71,11 +73,22 @@ record Corners(Trial trial) {
         bill.placements().forEach(line -> System.out.println("   placed  " + line));
         System.out.println(
                 "   planned " + Demo.mb(bill.plannedBytes()) + "\n   moved   " + Demo.mb(bill.measuredBytes()));
-        trial.checks.that(bill.reserved("millicores").size() > 1, "the scan was not split");
+        trial.checks.that(bill.reserved("millicores").size() > 1, "it ran at one site");
+        trial.checks.that(sitesOfFirstInput(bill) > 1, "the scan was not split");
         bill.measuredBytes()
                 .forEach((link, bytes) -> trial.checks.that(
                         bytes <= 1.1 * bill.plannedBytes().getOrDefault(link, 0L),
                         link + " carried more than planned"));
+    }
+
+    /** A scan that moves whole has cores at two sites too, since its last steps stay at the driver's. */
+    private static long sitesOfFirstInput(Bill bill) {
+        return StreamSupport.stream(
+                        bill.admissions.get(0).at("/decision/placement/parts").spliterator(), false)
+                .filter(part -> part.get("input").asInt() == 0)
+                .map(part -> part.get("site").asText())
+                .distinct()
+                .count();
     }
 
     private void compare(Analyst analyst, String label, String sql) {

@@ -85,15 +85,18 @@ record IcebergUpkeep(IcebergTrial trial, List<String> sites) {
         checkStill(table, name);
     }
 
-    /** Rows would cross a link toward their site, or go to the driver's in bulk. */
+    /** Rows that left a far site would either stay away, or cross a link back to it. A route from sin may pass iad. */
     private void checkStill(String table, String name) throws Exception {
         trial.checks.that(
                 read(table, STRAYS.formatted(Stores.path(sites.get(0), ""), Stores.path(sites.get(1), "")))
                         .equals(List.of("0")),
                 "rows have changed their site");
-        Map<String, Long> moved = trial.estate.bill(table + ": " + name).measuredBytes();
+        Bill bill = trial.estate.bill(table + ": " + name);
+        Map<String, Long> moved = bill.measuredBytes();
+        trial.checks.that(!moved.isEmpty(), "no stage reported what it moved");
         trial.checks.that(
-                moved.keySet().stream().noneMatch(link -> link.endsWith(">sin")), "rows crossed to sin: " + moved);
+                moved.keySet().stream().noneMatch(link -> link.endsWith(">sin") || link.startsWith(Lake.HOME + ">")),
+                "rows crossed to a far site: " + moved);
     }
 
     private List<String> call(String table, String name, String sql) throws Exception {

@@ -3,6 +3,9 @@ package dev.tollgate.cli;
 import static dev.tollgate.client.BlockingClient.await;
 
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.TextTable;
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.ActivityView;
 import java.io.IOException;
 import java.time.Duration;
@@ -22,7 +25,7 @@ final class ActivityCommand extends ClientCommand {
     boolean json;
 
     @Override
-    int execute() throws IOException {
+    protected int execute() throws IOException {
         ActivityView day;
         try (TollgateClient client = connect()) {
             day = await(client.request("GET", "/v1/activity", null, ActivityView.class));

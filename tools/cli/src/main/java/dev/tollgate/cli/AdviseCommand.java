@@ -1,7 +1,7 @@
 package dev.tollgate.cli;
 
-import static dev.tollgate.cli.Wording.number;
 import static dev.tollgate.client.BlockingClient.await;
+import static dev.tollgate.console.Wording.number;
 
 import dev.tollgate.analysis.advice.Advice;
 import dev.tollgate.analysis.advice.Advisor;
@@ -10,6 +10,10 @@ import dev.tollgate.analysis.advice.Excerpt;
 import dev.tollgate.analysis.querylog.CatalogFile;
 import dev.tollgate.analysis.querylog.Spelling;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.Progress;
+import dev.tollgate.console.TextTable;
+import dev.tollgate.console.Wording;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Estate;
@@ -65,7 +69,7 @@ final class AdviseCommand extends ClientCommand {
     }
 
     @Override
-    int execute() throws IOException {
+    protected int execute() throws IOException {
         checkOptions();
         Catalog tables = CatalogFile.read(catalog, Spelling.LEARNED);
         Estate estate = Estate.of(topology());

@@ -5,8 +5,10 @@ import dev.tollgate.audit.AuditReport;
 import dev.tollgate.audit.Outage;
 import dev.tollgate.audit.RecordFile;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.LiveHistory;
+import dev.tollgate.console.OutageList;
 import dev.tollgate.model.InvalidInputException;
-import dev.tollgate.testbed.load.LiveHistory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -41,7 +43,7 @@ final class AuditCommand extends ClientCommand {
     }
 
     @Override
-    int execute() throws IOException {
+    protected int execute() throws IOException {
         if (skewMs != null && (skewMs < 0 || skewMs > 86_400_000)) {
             throw new InvalidInputException("--clock-skew-ms", "must be from 0 to 86,400,000.");
         }

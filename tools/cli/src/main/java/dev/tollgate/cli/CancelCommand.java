@@ -1,6 +1,8 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
@@ -31,7 +33,7 @@ final class CancelCommand extends ClientCommand {
     boolean json;
 
     @Override
-    int execute() throws IOException {
+    protected int execute() throws IOException {
         ids.forEach(QueryFile::refuseInPlaceOfId);
         ids.forEach(QueryId::check);
         try (TollgateClient client = connect()) {

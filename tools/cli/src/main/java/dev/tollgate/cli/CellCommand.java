@@ -3,6 +3,8 @@ package dev.tollgate.cli;
 import static dev.tollgate.client.BlockingClient.await;
 
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.TextTable;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
@@ -160,7 +162,7 @@ final class CellCommand {
         final NewReplicas replicas = new NewReplicas();
 
         @Override
-        int execute() throws IOException, InterruptedException {
+        protected int execute() throws IOException, InterruptedException {
             if (!dryRun) {
                 replicas.check(cluster);
             }
@@ -178,7 +180,7 @@ final class CellCommand {
         String to = "";
 
         @Override
-        int execute() throws IOException {
+        protected int execute() throws IOException {
             give(to, false, null);
             return 0;
         }

@@ -4,6 +4,8 @@ import static dev.tollgate.client.BlockingClient.await;
 
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
+import dev.tollgate.console.Progress;
+import dev.tollgate.console.Terminal;
 import dev.tollgate.model.CapacityView.CellView;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Event;

@@ -2,6 +2,8 @@ package dev.tollgate.cli;
 
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ArchiveOptions;
+import dev.tollgate.console.ClusterShape;
 import dev.tollgate.deploy.Hosts;
 import dev.tollgate.deploy.Kit;
 import dev.tollgate.deploy.Seat;

@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.Wording;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.CapacityView.ResourceView;
 import dev.tollgate.model.Decision;
@@ -39,7 +41,7 @@ final class ExplainCommand extends ClientCommand {
     boolean json;
 
     @Override
-    int execute() throws IOException {
+    protected int execute() throws IOException {
         Query query = QueryFile.looksLikeOne(subject) ? Documents.read(Path.of(subject), Query.class) : null;
         try (TollgateClient client = connect()) {
             TollgateClient.Lookup found = Onlooker.read(client, query == null ? subject : query.id());

@@ -1,5 +1,7 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.console.TextTable;
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.CapacityView.ResourceView;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;

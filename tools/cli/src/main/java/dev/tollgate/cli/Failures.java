@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.console.Terminal;
 import dev.tollgate.model.InvalidInputException;
 import java.io.FileNotFoundException;
 import java.io.IOException;

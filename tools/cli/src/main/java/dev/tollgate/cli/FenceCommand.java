@@ -3,10 +3,13 @@ package dev.tollgate.cli;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.Testbed;
+import dev.tollgate.console.TextTable;
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
-import dev.tollgate.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -26,7 +29,7 @@ final class FenceCommand extends ClientCommand {
     boolean stoppedForGood;
 
     @Override
-    int execute() throws IOException, InterruptedException {
+    protected int execute() throws IOException, InterruptedException {
         try (TollgateClient client = connect()) {
             CapacityView view = client.blocking().capacity();
             CapacityView.CellView cell = find(view.cells());
@@ -35,8 +38,8 @@ final class FenceCommand extends ClientCommand {
             out().lines(TopologyPreview.strandedQuotas(estate, List.of(name)));
             if (stoppedForGood) {
                 BlockingClient.await(client.request("POST", "/v1/cells/" + name + "/fence", null, JsonNode.class));
-                if (cluster.dir != null && LocalCluster.livesIn(cluster.dir)) {
-                    LocalCluster.open(cluster.dir).noteFenced(name);
+                if (cluster.dir != null && Testbed.load().hasClusterIn(cluster.dir)) {
+                    Testbed.load().noteFenced(cluster.dir, name);
                 }
             }
             out().line(

@@ -4,6 +4,8 @@ import static dev.tollgate.client.BlockingClient.await;
 
 import dev.tollgate.analysis.querylog.HistoryImport;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.Terminal;
 import dev.tollgate.formats.DraftFile;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Estate;
@@ -30,7 +32,7 @@ final class HistoryCommand extends ClientCommand {
     }
 
     @Override
-    int execute() throws IOException {
+    protected int execute() throws IOException {
         OutputFiles.checkApart("--out", out, List.of());
         try (TollgateClient client = connect()) {
             err().line("Wrote %,d queries to %s".formatted(write(client, range, out, err()), out));

@@ -5,6 +5,8 @@ import dev.tollgate.analysis.querylog.QueryMaker;
 import dev.tollgate.analysis.querylog.Spelling;
 import dev.tollgate.analysis.querylog.TeamsFile;
 import dev.tollgate.analysis.querylog.TraceImport;
+import dev.tollgate.console.Progress;
+import dev.tollgate.console.Terminal;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.DraftFile;
 import dev.tollgate.model.Estate;
@@ -49,6 +51,11 @@ final class ImportCommand implements Callable<Integer> {
     @Nullable
     String resultSite;
 
+    /**
+     * A replay can then place each input's work by its data, and fit a query that no one site has room for. It is off by
+     * default, since Trino runs a query in one cluster, and the replay would promise what it cannot do. Turn it on for an
+     * engine that can split its work, such as Spark with the extension. See journal/switches.md.
+     */
     @Option(names = "--split", description = "Lets a query's work run at several sites.")
     boolean split;
 

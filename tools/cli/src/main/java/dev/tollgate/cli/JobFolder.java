@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.console.Wording;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Placement;
 import java.io.ByteArrayOutputStream;

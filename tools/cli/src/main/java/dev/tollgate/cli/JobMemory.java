@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Placement;
 import java.util.OptionalDouble;

@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.console.ClusterAccess;
 import dev.tollgate.kubernetes.Controller;
 import dev.tollgate.kubernetes.Settings;
 import dev.tollgate.model.InvalidInputException;

@@ -2,12 +2,12 @@ package dev.tollgate.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.console.Testbed;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.Replica;
 import dev.tollgate.replica.store.CellArchive;
-import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.transport.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -45,8 +45,7 @@ final class LostArchive {
 
     /** {@code view} is what a node has answered, if any has. */
     ObjectStore open(@Nullable Path localCluster, @Nullable TopologyView view) throws IOException {
-        NodeConfig local =
-                localCluster == null ? null : LocalCluster.open(localCluster).anyReplicaConfig();
+        NodeConfig local = localCluster == null ? null : Testbed.load().anyReplicaConfig(localCluster);
         String known = view != null && view.clusterId() != null
                 ? view.clusterId()
                 : local == null ? null : local.founding().clusterId();

@@ -1,9 +1,11 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.ClusterAccess;
+import dev.tollgate.console.Testbed;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.TopologyView;
-import dev.tollgate.testbed.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
@@ -29,14 +31,12 @@ final class NewReplicas {
         }
         Path dir = localFolder(command.cluster);
         if (dir != null) {
-            LocalCluster running = LocalCluster.open(dir);
-            running.join(founding);
-            running.start(command.err()::line);
+            Testbed.load().startNewCell(dir, founding, command.err()::line);
             command.out().line(cell + " is up.");
         }
     }
 
     static @Nullable Path localFolder(ClusterAccess cluster) {
-        return cluster.dir != null && LocalCluster.livesIn(cluster.dir) ? cluster.dir : null;
+        return cluster.dir != null && Testbed.load().hasClusterIn(cluster.dir) ? cluster.dir : null;
     }
 }

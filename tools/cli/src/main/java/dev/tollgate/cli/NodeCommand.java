@@ -26,9 +26,17 @@ final class NodeCommand implements Callable<Integer> {
     @Option(names = "--config", required = true, paramLabel = "FILE", description = "The node's configuration.")
     Path config;
 
+    /**
+     * {@link Policies} says what the others gain, and why none is the default.
+     */
     @Option(names = "--policy", paramLabel = "NAME", description = "How a replica prices and places queries.")
     String policy = Policies.DEFAULT;
 
+    /**
+     * It saves a replica about 7 s of CPU and up to 400 MB at its start. It is off by default, since a replica that first
+     * leads with cold code cleared a backlog in 1.63 s, against 0.73 s. Turn it on where many nodes start on one machine,
+     * or memory is short. See journal/failover.md.
+     */
     @Option(names = "--no-rehearsal", description = "Spends no processor time on compiling code ahead of its use.")
     boolean noRehearsal;
 

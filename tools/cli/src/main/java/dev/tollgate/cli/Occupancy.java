@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.CapacityView.ResourceView;
 import dev.tollgate.model.Estate;

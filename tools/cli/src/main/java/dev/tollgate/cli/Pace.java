@@ -1,6 +1,7 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.Speed;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;

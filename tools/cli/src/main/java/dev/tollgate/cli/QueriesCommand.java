@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.TextTable;
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.QueryList;
 import java.io.IOException;
@@ -61,7 +64,7 @@ final class QueriesCommand extends ClientCommand {
     boolean json;
 
     @Override
-    int execute() throws IOException {
+    protected int execute() throws IOException {
         if (limit < 1) {
             throw new InvalidInputException("--limit", "is " + limit + ". Give 1 or more.");
         }

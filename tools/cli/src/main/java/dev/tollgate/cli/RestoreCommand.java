@@ -5,6 +5,7 @@ import static dev.tollgate.client.BlockingClient.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
+import dev.tollgate.console.ClientCommand;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.Assignment;
@@ -75,7 +76,7 @@ final class RestoreCommand extends ClientCommand {
     final NewReplicas replicas = new NewReplicas();
 
     @Override
-    int execute() throws IOException, InterruptedException {
+    protected int execute() throws IOException, InterruptedException {
         Require.name("CELL", lost);
         if (accepted) {
             replicas.check(cluster);

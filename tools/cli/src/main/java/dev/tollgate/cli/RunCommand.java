@@ -4,6 +4,9 @@ import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.ExitGuard;
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
@@ -49,7 +52,7 @@ final class RunCommand extends ClientCommand {
     private final Notices notices = new Notices(interrupted);
 
     @Override
-    int execute() throws IOException, InterruptedException {
+    protected int execute() throws IOException, InterruptedException {
         Query written = file.read();
         try (ExitGuard guard = new ExitGuard(() -> interrupted.complete(true));
                 Notices printed = notices;

@@ -1,6 +1,9 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.TextTable;
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.CapacityView.Figures;
 import dev.tollgate.model.CapacityView.ResourceView;
@@ -32,7 +35,7 @@ final class StatusCommand extends ClientCommand {
     boolean json;
 
     @Override
-    int execute() throws IOException {
+    protected int execute() throws IOException {
         ids.forEach(QueryFile::refuseInPlaceOfId);
         try (TollgateClient client = connect()) {
             if (ids.isEmpty()) {

@@ -1,6 +1,8 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
@@ -17,7 +19,7 @@ final class SubmitCommand extends ClientCommand {
     boolean json;
 
     @Override
-    int execute() throws IOException {
+    protected int execute() throws IOException {
         Query written = file.read();
         try (TollgateClient client = connect()) {
             Query query = file.identify(written, client);

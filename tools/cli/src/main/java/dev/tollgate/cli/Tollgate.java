@@ -1,7 +1,9 @@
 package dev.tollgate.cli;
 
-import dev.tollgate.testbed.cluster.Lifetime;
+import dev.tollgate.console.ParentProcess;
+import dev.tollgate.console.Testbed;
 import java.util.List;
+import java.util.function.Supplier;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.HelpCommand;
@@ -9,51 +11,54 @@ import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ScopeType;
 
 /** The list of subcommands. Each subcommand is a thin class over the module that does the work. */
-@Command(
-        subcommands = {
-            DemoCommand.class,
-            UpCommand.class,
-            DownCommand.class,
-            RestartCommand.class,
-            ReplicaCommand.class,
-            WanCommand.class,
-            EmulatorCommand.class,
-            ConfigureCommand.class,
-            ReplayCommand.class,
-            WhatIfCommand.class,
-            AdviseCommand.class,
-            HistoryCommand.class,
-            SimulateCommand.class,
-            RunCommand.class,
-            SubmitCommand.class,
-            ExplainCommand.class,
-            StatusCommand.class,
-            QueriesCommand.class,
-            ActivityCommand.class,
-            CancelCommand.class,
-            TopologyCommand.class,
-            CellCommand.class,
-            FenceCommand.class,
-            LoadCommand.class,
-            BenchCommand.class,
-            AuditCommand.class,
-            FaultsCommand.class,
-            WorkloadCommand.class,
-            BoundCommand.class,
-            NodeCommand.class,
-            TokenCommand.class,
-            ImportCommand.class,
-            KubernetesCommand.class,
-            TrinoRouterCommand.class,
-            TrinoRulesCommand.class,
-            UsageCommand.class,
-            HelpCommand.class,
-        })
 public final class Tollgate {
+    /** Its class is looked for only when needed, so a node never loads the testbed. */
+    private record Subcommand(String name, Supplier<Class<?>> type) {}
+
+    /** In the order of the help. */
+    private static final List<Subcommand> ALL = List.of(
+            ofTestbed("demo"),
+            ofTestbed("up"),
+            ofTestbed("down"),
+            ofTestbed("restart"),
+            own(ReplicaCommand.class),
+            ofTestbed("wan"),
+            ofTestbed("emulator"),
+            own(ConfigureCommand.class),
+            own(ReplayCommand.class),
+            own(WhatIfCommand.class),
+            own(AdviseCommand.class),
+            own(HistoryCommand.class),
+            ofTestbed("simulate"),
+            own(RunCommand.class),
+            own(SubmitCommand.class),
+            own(ExplainCommand.class),
+            own(StatusCommand.class),
+            own(QueriesCommand.class),
+            own(ActivityCommand.class),
+            own(CancelCommand.class),
+            own(TopologyCommand.class),
+            own(CellCommand.class),
+            own(FenceCommand.class),
+            ofTestbed("load"),
+            ofTestbed("bench"),
+            own(AuditCommand.class),
+            ofTestbed("faults"),
+            own(WorkloadCommand.class),
+            own(BoundCommand.class),
+            own(NodeCommand.class),
+            own(TokenCommand.class),
+            own(ImportCommand.class),
+            own(KubernetesCommand.class),
+            own(TrinoRouterCommand.class),
+            own(TrinoRulesCommand.class),
+            own(UsageCommand.class),
+            own(HelpCommand.class));
+
     private Tollgate() {}
 
     public static void main(String[] args) {
-        Lifetime.followParent();
+        ParentProcess.follow();
         try {
             System.exit(
                     args.length == 0
@@ -70,13 +75,12 @@ public final class Tollgate {
 
     /** Reading every subcommand's options is slow, and a cluster starts dozens of processes. */
     private static CommandLine commandLineFor(String name) {
-        List<Class<?>> all = List.of(Tollgate.class.getAnnotation(Command.class).subcommands());
-        List<Class<?>> named = all.stream()
-                .filter(type -> type != HelpCommand.class
-                        && type.getAnnotation(Command.class).name().equals(name))
+        List<Subcommand> named = ALL.stream()
+                .filter(one -> !name.equals("help") && one.name().equals(name))
                 .toList();
         CommandLine root = new CommandLine(new Root());
-        (named.isEmpty() ? all : named).forEach(type -> root.addSubcommand(new CommandLine(type)));
+        (named.isEmpty() ? ALL : named)
+                .forEach(one -> root.addSubcommand(new CommandLine(one.type().get())));
         return root.setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setHelpFactory(PlainHelp::new)
@@ -86,6 +90,14 @@ public final class Tollgate {
                 })
                 .setExecutionExceptionHandler(Failures::ofExecution)
                 .setParameterExceptionHandler(Failures::ofArguments);
+    }
+
+    private static Subcommand own(Class<?> type) {
+        return new Subcommand(type.getAnnotation(Command.class).name(), () -> type);
+    }
+
+    private static Subcommand ofTestbed(String name) {
+        return new Subcommand(name, () -> Testbed.load().command(name));
     }
 
     @Command(

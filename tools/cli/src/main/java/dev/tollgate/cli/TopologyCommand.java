@@ -4,6 +4,8 @@ import static dev.tollgate.client.BlockingClient.await;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.Progress;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
@@ -39,7 +41,7 @@ final class TopologyCommand {
         boolean json;
 
         @Override
-        int execute() throws IOException {
+        protected int execute() throws IOException {
             try (TollgateClient client = connect()) {
                 TopologyView view = await(client.topology());
                 if (!view.latest()) {
@@ -81,7 +83,7 @@ final class TopologyCommand {
         long waitS;
 
         @Override
-        int execute() throws IOException, InterruptedException {
+        protected int execute() throws IOException, InterruptedException {
             EditedTopology read = EditedTopology.read(file);
             Topology edited = read.topology();
             try (TollgateClient client = connect()) {

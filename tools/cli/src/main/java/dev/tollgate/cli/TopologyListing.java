@@ -1,5 +1,7 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.console.TextTable;
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;

@@ -1,5 +1,7 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.console.TextTable;
+import dev.tollgate.console.Wording;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;

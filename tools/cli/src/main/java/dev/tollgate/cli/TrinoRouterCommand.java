@@ -3,6 +3,7 @@ package dev.tollgate.cli;
 import dev.tollgate.analysis.querylog.CatalogFile;
 import dev.tollgate.analysis.querylog.Spelling;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.ClusterAccess;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.transport.Watched;

@@ -18,7 +18,7 @@ import picocli.CommandLine.Spec;
 @Command(
         name = "trino-rules",
         description =
-                "Writes the access control by which each Trino cluster keeps to allowed_sites. See docs/trino.md.")
+                "Writes the access control by which each Trino cluster keeps to allowed_sites. See docs/trino-residency.md.")
 @SuppressWarnings("NullAway.Init")
 final class TrinoRulesCommand implements Callable<Integer> {
     @Spec

@@ -8,6 +8,7 @@ import dev.tollgate.analysis.usage.Chargeback;
 import dev.tollgate.analysis.usage.UsageText;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
+import dev.tollgate.console.ClientCommand;
 import dev.tollgate.formats.DraftFile;
 import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Usage;
@@ -81,7 +82,7 @@ final class UsageCommand extends ClientCommand {
     }
 
     @Override
-    int execute() throws IOException {
+    protected int execute() throws IOException {
         if (csv && json) {
             throw new InvalidInputException("--csv", "cannot go with --json. Give one of them.");
         }

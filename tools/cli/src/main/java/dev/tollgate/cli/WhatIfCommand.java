@@ -1,6 +1,6 @@
 package dev.tollgate.cli;
 
-import static dev.tollgate.cli.Wording.number;
+import static dev.tollgate.console.Wording.number;
 
 import dev.tollgate.analysis.advice.Copying;
 import dev.tollgate.analysis.billing.Bills;
@@ -10,6 +10,9 @@ import dev.tollgate.analysis.querylog.Spelling;
 import dev.tollgate.analysis.report.Comparison;
 import dev.tollgate.analysis.report.Recording;
 import dev.tollgate.analysis.report.ReportScenario;
+import dev.tollgate.console.Progress;
+import dev.tollgate.console.Terminal;
+import dev.tollgate.console.TextTable;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.DraftFile;
 import dev.tollgate.formats.Json;

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.Terminal;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.CapacityView.CellView;
 import dev.tollgate.model.DateCorrection;

@@ -4,7 +4,9 @@ import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import dev.tollgate.console.Testbed;
 import dev.tollgate.formats.Documents;
+import dev.tollgate.testbed.commands.TestbedService;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
@@ -18,6 +20,6 @@ class NoWriteInPlaceTest {
                 .because("a full disk would truncate the file. Use Documents.replace")
                 .check(new ClassFileImporter()
                         .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)
-                        .importPackagesOf(Tollgate.class));
+                        .importPackagesOf(Tollgate.class, Testbed.class, TestbedService.class));
     }
 }

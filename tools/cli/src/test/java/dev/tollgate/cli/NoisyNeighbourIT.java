@@ -2,6 +2,7 @@ package dev.tollgate.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.deploy.Target;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;
@@ -11,7 +12,6 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.testbed.cluster.LocalCluster;
 import dev.tollgate.testbed.cluster.Options;
 import dev.tollgate.testbed.cluster.Poll;
-import dev.tollgate.testbed.load.Target;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -89,8 +89,8 @@ class RelayIT {
             long cancelled = System.nanoTime();
             assertThatIOException().isThrownBy(() -> readAtAPace(slow));
             assertThat((System.nanoTime() - cancelled) / 1e9)
-                    .as("not by the lease's end")
-                    .isLessThan(30);
+                    .as("within a poll or two")
+                    .isLessThan(3);
         }
     }
 

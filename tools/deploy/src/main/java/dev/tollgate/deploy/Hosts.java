@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param sites each site's host names or IP addresses
  * @param overLink by a link such as {@code fra>ams}, and then by a host at its far end: another address of that host,
  *     which the near end reaches only over that link
- * @param reroutes false if the network never takes another way around a failed link, so that none needs such an address
+ * @param reroutes false if the network never takes another way around a failed link, so that none needs such an address.
+ *     That is not the default, since a rerouted probe would vouch for a dead link. Say so only if it is true of every
+ *     link. See journal/bugs/bug-Q11-unsafe-defaults.md.
  */
 public record Hosts(
         Map<String, List<String>> sites,

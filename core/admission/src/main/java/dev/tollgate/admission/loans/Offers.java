@@ -38,10 +38,11 @@ final class Offers {
     private final List<LentLoan> loans;
     private final List<Lending> lendings;
 
-    // By line, as it is told: all cells' use, what is not promised of a site, and what is stranded.
+    // By line, as it is told: all cells' use, what is not promised of a site, what is stranded, and the capacity.
     private final DeadBand use;
     private final DeadBand spare;
     private long[] stranded = {};
+    private long[] capacity = {};
 
     // Sets of lines.
     private final BitSet unweighed = new BitSet();
@@ -64,6 +65,7 @@ final class Offers {
         use.resize(lendings.size());
         spare.resize(lendings.size());
         stranded = Arrays.copyOf(stranded, lendings.size());
+        capacity = Arrays.copyOf(capacity, lendings.size());
         unweighed.set(0, lendings.size());
         mayBeDraining.set(0, lendings.size());
     }
@@ -164,6 +166,11 @@ final class Offers {
         if (changed || stranded[line] != resource.stranded()) {
             stranded[line] = resource.stranded();
             (Math.max(before, use.told(line)) > resource.capacity() / 2 ? forAll : forConcerned).set(line);
+        }
+        // What is promised is told as the capacity less the rest, and a dead band may hide that the rest has moved too.
+        if (capacity[line] != resource.capacity()) {
+            capacity[line] = resource.capacity();
+            forAll.set(line);
         }
     }
 

@@ -63,13 +63,13 @@ final class FlowNetwork {
         linksFrom = new int[sites][];
         linksInto = new int[sites][];
         compute = new int[sites];
-        named = new int[sites][estate.namedResources().size()];
+        named = new int[sites][estate.stockedNames().size()];
         kindOf = new int[budget];
         Arrays.fill(kindOf, Estate.NONE);
         siteNames = new String[sites];
         states = new Site.State[sites];
         IntStream.range(0, sites).forEach(this::describe);
-        sitesWith = new BitSet[estate.namedResources().size()];
+        sitesWith = new BitSet[estate.stockedNames().size()];
         Arrays.setAll(sitesWith, this::sitesWith);
         ends = IntStream.range(0, budget).mapToObj(this::endsOf).toList();
     }
@@ -118,7 +118,7 @@ final class FlowNetwork {
         siteNames[site] = estate.site(site).name();
         states[site] = estate.site(site).state();
         for (int kind = 0; kind < named[site].length; kind++) {
-            String name = estate.namedResources().get(kind);
+            String name = estate.stockedNames().get(kind);
             named[site][kind] = estate.named(site, name);
             if (named[site][kind] != Estate.NONE) {
                 kindOf[named[site][kind]] = kind;

@@ -63,10 +63,10 @@ final class Messages {
                 names.addAll(
                         demand.query.inputs().get(member.input()).resources().keySet());
             }
-            if (!names.isEmpty() && task.sites() != null && task.sites().isEmpty()) {
+            if (!names.isEmpty() && demand.lacksOnlyResources(task)) {
                 return "No site at which inputs[" + task.members()[0].input() + "] may run has "
                         + String.join(" and ", names)
-                        + ". Check its resources, allowed_sites, group, and compute_sites.";
+                        + ". Check its resources, allowed_sites, group, compute_sites and single_site.";
             }
         }
         return "No site that takes work is linked to the inputs and to result_site within the query's limits. "

@@ -17,7 +17,7 @@ final class NamedAmounts {
         if (input.resources().isEmpty()) {
             return NONE;
         }
-        List<String> names = estate.namedResources();
+        List<String> names = estate.stockedNames();
         double[] amounts = new double[names.size()];
         for (int kind = 0; kind < amounts.length; kind++) {
             amounts[kind] =

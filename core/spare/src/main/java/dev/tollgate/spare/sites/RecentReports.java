@@ -15,15 +15,27 @@ final class RecentReports {
     /** The latest is first. */
     private final Deque<Heard> heard = new ArrayDeque<>();
 
+    private long unbrokenSince;
+    private boolean steady;
+
     RecentReports(CellReservations first, long at) {
         add(first, at);
     }
 
     void add(CellReservations report, long at) {
+        if (heard.isEmpty() || at - heardAt() > SpareTimes.SILENCE) {
+            unbrokenSince = at;
+        }
+        steady |= at - unbrokenSince >= SpareTimes.LISTENING;
         while (heard.size() >= MOST_KEPT || isSecondOldestBefore(at - 2 * SpareTimes.LONGEST_DOUBT)) {
             heard.removeLast();
         }
         heard.addFirst(new Heard(report, at));
+    }
+
+    /** Whether they have ever come, each newer than the last, for as long as a new agent listens. */
+    boolean haveComeSteadily() {
+        return steady;
     }
 
     CellReservations latest() {

@@ -49,8 +49,16 @@ final class SiteReservations {
         return byCell.isEmpty();
     }
 
-    boolean hasOwner() {
-        return owner() != null;
+    /**
+     * Until when the agent may go by the owner's figures. A stray report may be a late one, and older than what the agent
+     * knew before a restart. So they stand through a silence only if the owner has been heard steadily.
+     */
+    long trustedUntil() {
+        RecentReports owner = owner();
+        if (owner == null) {
+            return SpareTimes.LONG_AGO;
+        }
+        return owner.haveComeSteadily() ? Long.MAX_VALUE : owner.heardAt() + SpareTimes.TAKE_BACK;
     }
 
     /** Empty until the site's owner has reported. */

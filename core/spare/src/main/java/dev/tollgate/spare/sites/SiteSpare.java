@@ -108,7 +108,7 @@ public final class SiteSpare {
         claims.watched().forEach(id -> offers.add(shares.lastOffer(id)));
         return offers.isEmpty() || !serves
                 ? null
-                : new Offers(site, claims.sentAt(), Math.min(OFFER_LIFE, duty.servesUntil(now) - now), offers);
+                : new Offers(site, claims.sentAt(), Math.min(OFFER_LIFE, servesUntil(now) - now), offers);
     }
 
     /**
@@ -126,11 +126,11 @@ public final class SiteSpare {
             return null;
         }
         nextHeartbeatAt = now + ROUND - SpareTimes.TICK / 2;
-        return duty.heartbeat(canShare(), reservations.reports(now), now);
+        return duty.heartbeat(canShareUntil() > now, reservations.reports(now), now);
     }
 
     public boolean serves(long now) {
-        return canShare() && duty.servesUntil(now) > now;
+        return servesUntil(now) > now;
     }
 
     /** How many queries claim here. */
@@ -145,8 +145,12 @@ public final class SiteSpare {
         return amounts;
     }
 
-    private boolean canShare() {
-        return healthyMillicores.isPresent() && reservations.hasOwner();
+    private long servesUntil(long now) {
+        return Math.min(canShareUntil(), duty.servesUntil(now));
+    }
+
+    private long canShareUntil() {
+        return healthyMillicores.isPresent() ? reservations.trustedUntil() : LONG_AGO;
     }
 
     private void review(long now) {

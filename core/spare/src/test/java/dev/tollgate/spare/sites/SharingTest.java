@@ -243,4 +243,23 @@ class SharingTest {
         assertThat(world.speed("q99")).isEqualTo(1);
         assertThat(world.speed("q100")).isEqualTo(0.5);
     }
+
+    @Test
+    void restartedAgentsDoNotGoOnSharingByALateReportOfALostOwner() {
+        CellReservations late = new CellReservations(
+                0, 1, world.now, Map.of(), new CellReservations.Owner(2, ALL_OF_A, Map.of(), Map.of(), Map.of()));
+        world.reservedBy.get("owner").putAll(ALL_OF_A);
+        world.hold("spare", "x", 1, 0, ALL_OF_A);
+        world.run(SECOND);
+        world.leaderless.add("owner");
+        world.run(SECOND);
+        world.startAgent("a1");
+        world.startAgent("a2");
+        world.run(2 * SECOND);
+
+        world.agents.get("a1").hear(late, world.now);
+        world.run(SpareTimes.TAKE_BACK);
+
+        world.run(20 * SECOND, () -> assertThat(world.speed("spare")).isZero());
+    }
 }

@@ -100,6 +100,10 @@ final class SnapshotExpiry {
 
     /** Iceberg's own cleaning would keep a file until the snapshot that dropped it expires too. Its procedure does not. */
     private static ExpireSnapshots asked(ProcedureCall call) {
+        int deletes = call.argument("max_concurrent_deletes", Integer.class).orElse(1);
+        if (deletes <= 0) {
+            throw new IllegalArgumentException("max_concurrent_deletes should have value > 0, value: " + deletes);
+        }
         ExpireSnapshots expiry = call.table.table().expireSnapshots().cleanExpiredFiles(false);
         call.argument("older_than", Long.class)
                 .ifPresent(micros -> expiry.expireOlderThan(Math.floorDiv(micros, 1000)));

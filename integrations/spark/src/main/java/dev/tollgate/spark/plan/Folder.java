@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param path as {@link #normal} gives it
  * @param allowedSites the only sites that its rows may reach, or null for all
- * @param aggregatesMayLeave whether sums, counts and the like of its rows may go anywhere
+ * @param aggregatesMayLeave sums, counts and the like of its rows may go anywhere, so a driver at another site can report
+ *     on them. It is off by default, since group keys leave too, and a GROUP BY on a unique key gives every row away. Turn
+ *     it on if the folder's rules allow that, and its users are trusted not to. See journal/spark-cuts.md.
  * @param primary where the driver can list the copy that is written first, in the form of {@code path}. Null if it has one copy.
  * @param outer the nearest folder that this one lies in, whose rules hold here too
  */

@@ -14,6 +14,7 @@ import org.apache.spark.sql.catalyst.CurrentUserContext;
 import org.apache.spark.sql.catalyst.plans.logical.LogicalPlan;
 import org.apache.spark.sql.catalyst.rules.Rule;
 import org.apache.spark.sql.execution.SQLExecution;
+import org.apache.spark.sql.execution.command.ResetCommand;
 import org.apache.spark.sql.execution.command.SetCommand;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.jdk.javaapi.OptionConverters;
@@ -29,7 +30,7 @@ public record Caller(String tenant, Terms terms) {
 
     private static final String UNKNOWN = "";
 
-    /** Notes who sent each statement, and refuses a SET before it spoils the session. */
+    /** Notes who sent each statement. Refuses a SET before it spoils the session, and a local property that would be lost. */
     public static void addTo(SparkSessionExtensions extensions, Settings settings) {
         // Spark Connect keeps analyzed plans, and runs them again without the check.
         extensions.injectPlanNormalizationRule(session -> new Rule<LogicalPlan>() {
@@ -50,11 +51,34 @@ public record Caller(String tenant, Terms terms) {
                         settings,
                         Map.of(set.kv().get()._1(), set.kv().get()._2().get()));
             }
+            if (!(plan instanceof SetCommand || plan instanceof ResetCommand)) {
+                checkLocalProperties(session);
+            }
             return BoxedUnit.UNIT;
         });
     }
 
-    /** A thread's local properties override its session's settings. */
+    /**
+     * While Spark runs a statement, it overwrites the thread's local properties with the session's settings, and keeps their old
+     * values out of reach. So a difference can be seen only before then. Afterwards, one means that the session has changed.
+     */
+    private static void checkLocalProperties(SparkSession session) {
+        Properties local = session.sparkContext().getLocalProperties();
+        if (local.getProperty(SQLExecution.EXECUTION_ID_KEY()) != null) {
+            return;
+        }
+        local.stringPropertyNames().stream().filter(SettingsReader::isOurs).forEach(key -> {
+            String own = local.getProperty(key);
+            String sessions = session.conf().get(key, own);
+            if (!sessions.equals(own)) {
+                throw new PlacementException("This thread's local property " + key + " is " + own
+                        + ", but Spark would replace it with the session's " + sessions
+                        + ". Clear the property. To give a thread its own terms, use SET in a newSession().");
+            }
+        });
+    }
+
+    /** A thread's local properties add to its session's settings, and hold those with which its statement began. */
     public static Caller of(SparkSession session, Settings settings) {
         SparkContext context = session.sparkContext();
         Map<String, String> own =

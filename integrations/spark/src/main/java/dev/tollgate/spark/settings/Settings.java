@@ -25,7 +25,9 @@ import org.jspecify.annotations.Nullable;
  * @param linkShare how much of a link a stage reserves
  * @param targetS a step is given the cores that would finish it in this time
  * @param tenant the operator's choice for every query, in place of each one's user
- * @param trustsConnectUsers whether something before Spark Connect has checked the user IDs that its clients give
+ * @param trustsConnectUsers each client of Spark Connect is billed as the user that it names. It is off by default, since
+ *     Connect has no login, so a client could spend another's budget. Turn it on if something before Connect checks each
+ *     user ID. See journal/spark-unplanned-reads.md.
  * @param terms those of a session that has changed none
  * @param shadow whether statements are only quoted, and run as in plain Spark
  */

@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The only settings that a session may change. Where the application sets a bid or a cost, a session may only lower it.
  *
  * @param bid the query's value, or null if none is set
- * @param finishWithinS 0 for no deadline
+ * @param finishWithinS 0 for no deadline. With one, a statement reserves only the speed that meets it, so more statements
+ *     fit a busy site. It is off by default, since a statement that cannot meet it fails. Set it where a late answer is
+ *     worth nothing, as for a dashboard. See journal/spark-overload.md.
  * @param preemptible statements run on idle cores, and reserve none that others need. It is off by default, since their
  *     tasks can then be killed at any time. Turn it on for work that can wait. See journal/preemption.md.
  */

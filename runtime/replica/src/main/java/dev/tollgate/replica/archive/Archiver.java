@@ -4,7 +4,7 @@ import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.raft.Consensus;
-import dev.tollgate.replica.raft.Epochs;
+import dev.tollgate.replica.raft.ratis.Epochs;
 import dev.tollgate.replica.store.ArchiveWriter;
 import dev.tollgate.replica.store.ArchivedSegment;
 import dev.tollgate.replica.store.CellArchive;

@@ -2,13 +2,18 @@ package dev.tollgate.replica.raft;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
-import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.Snapshot;
-import dev.tollgate.model.Capability;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.replica.activity.Activity;
+import dev.tollgate.replica.raft.machine.ConsensusListener;
+import dev.tollgate.replica.raft.peers.CoreSupply;
+import dev.tollgate.replica.raft.peers.Duty;
+import dev.tollgate.replica.raft.peers.Members;
+import dev.tollgate.replica.raft.ratis.Proposal;
+import dev.tollgate.replica.raft.ratis.RaftTuning;
+import dev.tollgate.replica.raft.ratis.ReplicaAddresses;
+import dev.tollgate.replica.raft.recovery.Hearing;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
 import dev.tollgate.replica.store.LogStanding;
@@ -23,7 +28,6 @@ import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -49,54 +53,7 @@ public final class Consensus implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(Consensus.class);
 
-    /** Called from any thread. No call may block. */
-    public interface Listener {
-        /** Asked before each batch is applied. It must be true for an epoch from before this replica proposes in it. */
-        default boolean wantsOutcomes(long epoch) {
-            return true;
-        }
-
-        /** In the order of the log, whoever proposed it. */
-        void applied(Applied applied);
-
-        /** In the place of {@link #applied}, if the outcomes were not wanted. */
-        default void followed(LedgerView books) {}
-
-        /** A batch of that epoch may not have been applied. */
-        void lost(long epoch);
-
-        void leadChanged();
-
-        /** Events that were read here earlier may not be the cell's. */
-        void historyReplaced();
-
-        /** A starting replica waits for a new entry, which this leader should write even if it has nothing to say. */
-        void entryWanted();
-
-        /** False while another cell changes its leader, which is a bad moment for this one to do so by choice. */
-        boolean estateIsCalm();
-
-        /** By what this replica has applied. */
-        boolean has(Capability capability);
-
-        /** How much longer the cell may go on without its archive, as far as this replica knows. */
-        default long graceLeftMs() {
-            return 0;
-        }
-
-        /** Another replica's figure, which it gave after that monotonic time. */
-        default void heardOfGrace(long askedMs, long leftMs) {}
-
-        /** The folder under /proc of the thread that leads, if it has one. */
-        default @Nullable Path leaderThread() {
-            return null;
-        }
-
-        /** The replica cannot go on, and must be closed. */
-        void failed(Throwable cause);
-    }
-
-    private final Listener listener;
+    private final ConsensusListener listener;
     private final ClientId proposerId = ClientId.randomId();
     private final ExecutorService proposer = Executors.newSingleThreadExecutor(Threads.named("proposer"));
     private final @Nullable Tls tls;
@@ -117,7 +74,7 @@ public final class Consensus implements AutoCloseable {
             DataFolder data,
             Snapshot founding,
             RaftTuning tuning,
-            Listener listener)
+            ConsensusListener listener)
             throws IOException {
         // Otherwise Ratis ends the process when a port is taken, or when any thread at all dies.
         ExitUtils.disableSystemExit();
@@ -136,8 +93,11 @@ public final class Consensus implements AutoCloseable {
         }
     }
 
+    /** Its first chore may already want the engine replaced, which must wait until that has started whole. */
     public void start() throws IOException {
-        engine.start(this::startAgainEmpty);
+        synchronized (lifecycle) {
+            engine.start(this::startAgainEmpty);
+        }
     }
 
     /** Ratis can give up neither a checkpoint nor entries whose terms match the leader's, so it is opened anew. */
@@ -236,7 +196,7 @@ public final class Consensus implements AutoCloseable {
         engine.participant.fitness.leaderKeepsFailing();
     }
 
-    /** See {@link Departure}. */
+    /** See {@code Departure}. */
     public void prepareToStop() throws IOException, InterruptedException {
         engine.participant.prepareToStop();
     }

@@ -1,6 +1,23 @@
 package dev.tollgate.replica.raft;
 
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.replica.raft.agreement.EventsCheck;
+import dev.tollgate.replica.raft.agreement.EventsService;
+import dev.tollgate.replica.raft.elections.CheckQuorum;
+import dev.tollgate.replica.raft.machine.ConsensusListener;
+import dev.tollgate.replica.raft.machine.LedgerMachine;
+import dev.tollgate.replica.raft.machine.TrialReplay;
+import dev.tollgate.replica.raft.peers.Members;
+import dev.tollgate.replica.raft.ratis.CallerCheck;
+import dev.tollgate.replica.raft.ratis.HandOffs;
+import dev.tollgate.replica.raft.ratis.LocalLog;
+import dev.tollgate.replica.raft.ratis.RaftTuning;
+import dev.tollgate.replica.raft.ratis.RatisSettings;
+import dev.tollgate.replica.raft.ratis.ReplicaAddresses;
+import dev.tollgate.replica.raft.ratis.SafeTermStorage;
+import dev.tollgate.replica.raft.recovery.CheckpointKeeper;
+import dev.tollgate.replica.raft.recovery.LogKeeper;
+import dev.tollgate.replica.raft.recovery.LogService;
 import dev.tollgate.replica.refill.CheckpointService;
 import dev.tollgate.replica.refill.Refill;
 import dev.tollgate.replica.store.Checkpoints;
@@ -49,7 +66,7 @@ final class Engine implements Closeable {
             RaftTuning tuning,
             @Nullable Tls tls,
             ReplicaAddresses addresses,
-            Consensus.Listener listener) {}
+            ConsensusListener listener) {}
 
     /** Work that is done again and again, and may wait for another replica. */
     private interface Chore {
@@ -63,7 +80,7 @@ final class Engine implements Closeable {
     final CheckpointKeeper keeper;
     final EventsCheck eventsCheck;
 
-    private final Consensus.Listener listener;
+    private final ConsensusListener listener;
     private final Seal seal;
     private final ScheduledThreadPoolExecutor watcher =
             new ScheduledThreadPoolExecutor(1, Threads.named("raft-watcher"));

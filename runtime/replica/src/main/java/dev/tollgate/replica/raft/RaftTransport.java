@@ -1,5 +1,10 @@
 package dev.tollgate.replica.raft;
 
+import dev.tollgate.replica.raft.ratis.RaftListener;
+import dev.tollgate.replica.raft.ratis.RaftTls;
+import dev.tollgate.replica.raft.ratis.ReplicaAddresses;
+import dev.tollgate.replica.raft.recovery.CheckpointKeeper;
+import dev.tollgate.replica.raft.replication.Appender;
 import dev.tollgate.replica.wire.WireTls;
 import dev.tollgate.transport.Tls;
 import org.apache.ratis.RaftConfigKeys;

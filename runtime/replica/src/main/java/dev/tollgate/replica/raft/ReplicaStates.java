@@ -1,6 +1,11 @@
 package dev.tollgate.replica.raft;
 
 import dev.tollgate.model.CapacityView.ReplicaView;
+import dev.tollgate.replica.raft.health.Fitness;
+import dev.tollgate.replica.raft.peers.Members;
+import dev.tollgate.replica.raft.peers.PeerStatus;
+import dev.tollgate.replica.raft.peers.StatusPoller;
+import dev.tollgate.replica.raft.peers.Vitals;
 import dev.tollgate.replica.store.Lineup;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -1,6 +1,13 @@
 package dev.tollgate.replica.raft;
 
-import dev.tollgate.replica.raft.LogService.Stretch;
+import dev.tollgate.replica.raft.peers.Members;
+import dev.tollgate.replica.raft.peers.PeerStatus;
+import dev.tollgate.replica.raft.ratis.LocalLog;
+import dev.tollgate.replica.raft.ratis.RaftMessages;
+import dev.tollgate.replica.raft.recovery.CheckpointKeeper;
+import dev.tollgate.replica.raft.recovery.LogService;
+import dev.tollgate.replica.raft.recovery.LogService.Stretch;
+import dev.tollgate.replica.raft.recovery.RestartRule;
 import dev.tollgate.replica.store.Position;
 import java.io.IOException;
 import java.util.ArrayList;

@@ -2,7 +2,7 @@ package dev.tollgate.replica.crash;
 
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replica.TestCell;
-import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.raft.ratis.RaftTuning;
 import dev.tollgate.replica.store.Backup;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;

@@ -108,7 +108,8 @@ record Response(int status, Object body, int pauseS) {
         } else if (answer instanceof Answer.Unknown) {
             return problem(404, "id", "has no decision, and is not waiting. Submit its query.");
         } else if (answer instanceof Answer.Invalid invalid) {
-            return problem(400, invalid.field(), invalid.problem());
+            boolean stale = invalid.field().equals(BaseVersion.PARAMETER);
+            return problem(stale ? 409 : 400, invalid.field(), invalid.problem());
         } else if (answer instanceof Answer.Gone gone) {
             return problem(410, "", gone.why());
         } else if (answer instanceof Answer.Lost lost) {

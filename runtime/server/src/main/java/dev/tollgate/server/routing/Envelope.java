@@ -8,7 +8,7 @@ import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.Recipient;
-import dev.tollgate.replica.raft.Epochs;
+import dev.tollgate.replica.raft.ratis.Epochs;
 import dev.tollgate.server.usage.UsageRange;
 import dev.tollgate.spare.sites.SpareMessage;
 import org.jspecify.annotations.Nullable;

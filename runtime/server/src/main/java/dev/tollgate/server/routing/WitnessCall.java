@@ -1,6 +1,6 @@
 package dev.tollgate.server.routing;
 
-import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.raft.recovery.Hearing;
 import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig.Peer;

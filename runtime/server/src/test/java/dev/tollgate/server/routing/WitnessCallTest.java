@@ -3,7 +3,7 @@ package dev.tollgate.server.routing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.formats.Binary;
-import dev.tollgate.replica.raft.Hearing;
+import dev.tollgate.replica.raft.recovery.Hearing;
 import dev.tollgate.replica.store.OtherSites;
 import dev.tollgate.server.routing.WitnessCall.Memory;
 import dev.tollgate.transport.NodeConfig;

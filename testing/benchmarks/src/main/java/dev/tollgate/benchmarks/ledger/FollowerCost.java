@@ -20,7 +20,7 @@ import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replica.activity.Activity;
-import dev.tollgate.replica.raft.RaftTuning;
+import dev.tollgate.replica.raft.ratis.RaftTuning;
 import dev.tollgate.replica.store.Checkpoint;
 import dev.tollgate.replica.store.Checkpoints;
 import dev.tollgate.replica.store.Checksum;

@@ -38,7 +38,11 @@ final class StandInSettings {
     /** One way, between two sites of a cell. */
     final long hop;
 
-    /** The mean share of the time for which an agent beside a replica does not run. Others lose a third as much. */
+    /**
+     * The mean share of the time for which an agent beside a replica does not run. Others lose a third as much. It shows
+     * how far probes wait for the slowest agent. It is 0 by default, since the stalls' lengths are a guess. Set it to
+     * judge a change to probes. See journal/probe-hubs.md.
+     */
     final double stolen;
 
     final long seed;
@@ -52,7 +56,11 @@ final class StandInSettings {
     final long election;
     final boolean siteLost;
     final boolean renews;
-    /** Whether each timed query asks for a lease as long as itself, and so may need pins. */
+    /**
+     * Whether each timed query asks for a lease as long as itself, and so may need pins. It shows their cost: twice the
+     * gossip, and a p99 of 192 ms in place of 36 for queries that stay in their cell. It is off by default, since clients
+     * take short leases and renew them. Turn it on to measure a change to loans. See journal/probe-hubs.md.
+     */
     final boolean longLeases;
     /** With Infinity, only crowds are drafted. */
     final double mostOwnPlanning;

@@ -1,8 +1,8 @@
 package dev.tollgate.peer.decider;
 
+import dev.tollgate.console.ParentProcess;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.server.Node;
-import dev.tollgate.testbed.cluster.Lifetime;
 import java.io.IOException;
 import java.nio.file.Path;
 
@@ -11,7 +11,7 @@ public final class DeciderProcess {
     private DeciderProcess() {}
 
     public static void main(String[] args) throws IOException {
-        Lifetime.followParent();
+        ParentProcess.follow();
         DeciderSettings settings = Documents.read(Path.of(args[1]), DeciderSettings.class);
         try (Node node = Node.start(
                 Path.of(args[0]),

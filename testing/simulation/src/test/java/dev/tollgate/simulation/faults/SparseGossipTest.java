@@ -7,6 +7,7 @@ import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Message;
+import dev.tollgate.admission.liveness.Agent;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.Tampering;
@@ -35,6 +36,23 @@ class SparseGossipTest {
         regions.stage.runFor(3);
 
         assertThat(world.group(AP).leader().heardFrom(NA)).isNotNull();
+    }
+
+    /** The last step stays within the dead band of what is not promised, so only the capacity shows it. */
+    @Test
+    void whatIsPromisedOfASiteIsToldAgainWhenItsLastWorkersComeBack() {
+        Regions regions = new Regions();
+        World world = regions.stage.world;
+        for (long healthy : List.of(300_000L, 310_000L, Agent.FULLY_HEALTHY)) {
+            world.setHealthyMillicores(0, healthy);
+            regions.stage.runFor(0.8);
+
+            for (int borrower : List.of(EU, AP)) {
+                Message.Gossip heard = world.group(borrower).leader().heardFrom(NA);
+                Message.Gossip whole = world.group(NA).leader().afresh(heard, borrower);
+                assertThat(heard.asOwner().promised()).isEqualTo(whole.asOwner().promised());
+            }
+        }
     }
 
     @ParameterizedTest

@@ -4,12 +4,12 @@ import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.deploy.ClusterFile;
+import dev.tollgate.deploy.Target;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Topology;
 import dev.tollgate.testbed.cluster.LocalCluster;
-import dev.tollgate.testbed.load.Target;
 import java.io.IOException;
 import java.util.List;
 

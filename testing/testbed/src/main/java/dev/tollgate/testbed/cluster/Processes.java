@@ -1,5 +1,6 @@
 package dev.tollgate.testbed.cluster;
 
+import dev.tollgate.console.ParentProcess;
 import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.deploy.Folders;
@@ -136,7 +137,7 @@ final class Processes {
         command.addAll(launchers.getOrDefault(node.name(), List.of()));
         command.add(Jvm.java());
         command.add(mark(node)); // First, since Java reads only the start of a long command line.
-        command.add("-D" + Lifetime.ATTACHED_PROPERTY + "=" + (lifetime == Lifetime.ATTACHED));
+        command.add("-D" + ParentProcess.ATTACHED_PROPERTY + "=" + (lifetime == Lifetime.ATTACHED));
         command.add("-D" + ListedRoles.FOLDER_PROPERTY + "=" + folder.root());
         command.add("-Djava.io.tmpdir=" + folder.scratch(node.name()));
         List<Node> serving = ClusterFile.read(folder.root()).serving();

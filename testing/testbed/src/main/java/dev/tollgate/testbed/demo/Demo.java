@@ -2,6 +2,7 @@ package dev.tollgate.testbed.demo;
 
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.deploy.Folders;
+import dev.tollgate.deploy.Target;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.testbed.cluster.Jvm;
@@ -14,7 +15,6 @@ import dev.tollgate.testbed.execution.Floor;
 import dev.tollgate.testbed.load.Load;
 import dev.tollgate.testbed.load.LoadOptions;
 import dev.tollgate.testbed.load.LoadReport;
-import dev.tollgate.testbed.load.Target;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

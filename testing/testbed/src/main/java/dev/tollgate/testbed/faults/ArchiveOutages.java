@@ -8,8 +8,14 @@ import dev.tollgate.model.Problem;
 import dev.tollgate.model.Query;
 import dev.tollgate.testbed.cluster.Poll;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Adds an archive to a running cluster, and kills its store and the leaders while they upload. */
 final class ArchiveOutages {
@@ -18,6 +24,9 @@ final class ArchiveOutages {
             Map.of("JAVA_TOOL_OPTIONS", "-Dtollgate.segmentBytes=8000");
 
     private static final int ROUNDS = 3;
+
+    /** A segment's name begins with the number of its first event. */
+    private static final Pattern SEGMENT = Pattern.compile("(\\d+)-\\d+-\\d+\\.events");
 
     private final Stage stage;
     private final ArchiveStore store;
@@ -43,6 +52,10 @@ final class ArchiveOutages {
     private void play() throws IOException, InterruptedException {
         Query old = smallQuery();
         stage.crowd.reserve(old).join().complete(null).join();
+        long oldSeq = stage.capacity()
+                .cells()
+                .get(stage.estate.cellIndex(cell.name()))
+                .seq();
         store.restart();
         stage.nodes().forEach(node -> stage.cluster.setEnvironment(node.name(), SMALL_SEGMENTS));
         stage.cluster.useArchive(store.choice());
@@ -53,10 +66,30 @@ final class ArchiveOutages {
             // One that is paused goes on with its upload after it has been deposed.
             stage.endure(round == 1 ? stage.saboteur.pause(leader) : stage.saboteur.kill(leader), 6);
         }
+        awaitOnlyInTheArchive(oldSeq);
         loseTheStore(old);
         stage.endure(stage.saboteur.killAndDamage(stage.leader(cell), Disks.Damage.EMPTY), 3);
         awaitCaughtUp();
         askAgain();
+    }
+
+    /** A replica that still has a segment, if only in a checkpoint, rightly answers from it while the store is down. */
+    private void awaitOnlyInTheArchive(long seq) throws IOException, InterruptedException {
+        for (Node replica : stage.replicas(cell)) {
+            stage.verdict.require(
+                    Poll.until(Stage.EVENTUALLY, () -> !mayHaveEventsUpTo(replica, seq)),
+                    "%s has left its first %,d events to the archive".formatted(replica.name(), seq));
+        }
+    }
+
+    private static boolean mayHaveEventsUpTo(Node replica, long seq) throws IOException {
+        try (Stream<Path> files = Files.walk(Path.of(replica.dataDir()))) {
+            return files.map(file -> SEGMENT.matcher(String.valueOf(file.getFileName())))
+                    .filter(Matcher::matches)
+                    .anyMatch(name -> Long.parseLong(name.group(1)) <= seq);
+        } catch (UncheckedIOException changedMeanwhile) {
+            return true;
+        }
     }
 
     private void loseTheStore(Query old) throws IOException, InterruptedException {

@@ -4,6 +4,7 @@ import dev.tollgate.audit.Audit;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.console.LiveHistory;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;

@@ -2,6 +2,7 @@ package dev.tollgate.testbed.load;
 
 import dev.tollgate.audit.Outage;
 import dev.tollgate.client.ClientOptions;
+import dev.tollgate.deploy.Target;
 import dev.tollgate.model.InvalidInputException;
 import java.nio.file.Path;
 import java.time.Instant;

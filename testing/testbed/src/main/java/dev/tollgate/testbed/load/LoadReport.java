@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param errors calls that failed, counted by their message
  * @param decisionsPerS from the start to the last decision
  * @param senderLagMs the most by which the load itself was late in sending a query. The waits include it.
+ * @param unreachable a sample of the refusals for that reason
  */
 public record LoadReport(
         long sent,
@@ -38,6 +39,7 @@ public record LoadReport(
         @Nullable DeadlineReport deadlines,
         Timed timed,
         List<Second> seconds,
+        List<Unreachable> unreachable,
         AuditReport audit) {
 
     /**
@@ -51,6 +53,9 @@ public record LoadReport(
 
     /** The decisions that came in one second, and the reservations that were live at its end. */
     public record Second(long decisions, double p50Ms, double p99Ms, int live) {}
+
+    /** Refusals that came in one second of the load, whose messages differ only in their numbers, with the first. */
+    public record Unreachable(long second, long count, double longestWaitMs, String message) {}
 
     /** From when a query was due until its decision came, or its client gave up. */
     public record Waits(double p50, double p90, double p99, double p999, double max) {}

@@ -5,6 +5,7 @@ import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Reasons;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
@@ -22,6 +23,7 @@ final class LoadTally {
     private final Map<String, Long> errors = new TreeMap<>();
     private final Histogram busyUs = new Histogram(3);
     private final Pulse pulse = new Pulse();
+    private final UnreachableSample unreachable = new UnreachableSample();
     private final long startUs = ClientClock.micros();
     private long lastDecisionUs;
     private long senderLagUs;
@@ -67,6 +69,9 @@ final class LoadTally {
         } else if (decision instanceof Decision.Rejection rejection) {
             rejected++;
             reasons.merge(rejection.reason(), 1L, Long::sum);
+            if (rejection.reason().equals(Reasons.UNREACHABLE)) {
+                unreachable.add(lastDecisionUs - startUs, lastDecisionUs - dueUs, rejection.message());
+            }
         }
     }
 
@@ -146,6 +151,7 @@ final class LoadTally {
                         busyUs.getTotalCount(),
                         waits(busyUs)),
                 pulse.seconds(),
+                unreachable.entries(),
                 audit);
     }
 

@@ -2,6 +2,7 @@ package dev.tollgate.testbed.load;
 
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.TollgateClient;
+import dev.tollgate.deploy.Target;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.RoundTrips;
 import dev.tollgate.model.Site;
