@@ -76,7 +76,7 @@ spec:
         seccompProfile: {type: RuntimeDefault}
       containers:
         - name: controller
-          image: tollgate:0.6.0 # Set this.
+          image: tollgate:0.7.0 # Set this.
           args:
             - kubernetes
             - --url=https://fra-1.tollgate.svc:7400,https://ams-1.tollgate.svc:7400 # Set this.

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tollgate</groupId>
   <artifactId>tollgate-spark-trial</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <description>Runs real Spark at three sites, with and without Tollgate.</description>
 
   <properties>
