@@ -64,7 +64,9 @@ class StoredClustersIT {
         "529ccf88, checkpoints",
         "529ccf88, logs",
         "9e0cba91, checkpoints",
-        "9e0cba91, logs"
+        "9e0cba91, logs",
+        "372f7f3c, checkpoints",
+        "372f7f3c, logs"
     })
     void opensWhole(String release, String source) throws Exception {
         new Launch(
