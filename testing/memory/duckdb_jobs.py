@@ -109,7 +109,7 @@ class Trial:
         assert self.runs["rigid"].wait() == 75, "the rigid job was not preempted"
         self.linger()
         self.finish("urgent-1", "urgent-2")
-        self.tollgate("cancel", "cores@iad")
+        self.tollgate("cancel", "--holder", "no name", "cores@iad")
         self.finish("pauses")
         assert self.runs["pauses"].returncode == 0, "the paused job did not finish"
 

@@ -153,8 +153,8 @@ class Record:
 
     @property
     def may_run(self) -> bool:
-        """Whether the cluster promised any time when it answered."""
-        return self.held and self.remaining_s > 0
+        """Whether the cluster promised any time when it answered, on the terms that the query asked for."""
+        return self.held and self.remaining_s > 0 and not self.json.get("lease", {}).get("unreserved", False)
 
     @property
     def resumed_by(self) -> str | None:

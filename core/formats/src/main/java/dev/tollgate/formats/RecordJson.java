@@ -36,6 +36,7 @@ final class RecordJson {
     private static final byte[] CANNOT_SLOW = literal(",'can_slow':false}");
     private static final byte[] COST = literal("},'cost':");
     private static final byte[] THRESHOLD = literal(",'threshold':");
+    private static final byte[] UNRESERVED = literal(",'unreserved':true");
     private static final byte[] MAY_RUN = literal(",'may_run':true");
     private static final byte[] MAY_NOT_RUN = literal(",'may_run':false");
     private static final byte[] STATE = literal(",'lease':{'state':");
@@ -159,6 +160,9 @@ final class RecordJson {
                     .raw(PREEMPTED_AT)
                     .text(preempted.at())
                     .raw('}');
+        }
+        if (lease.unreserved()) {
+            out.raw(UNRESERVED);
         }
         out.raw('}');
     }

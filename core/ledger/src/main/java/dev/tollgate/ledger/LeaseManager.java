@@ -336,6 +336,9 @@ final class LeaseManager {
 
     /** A holder that has a name, by its label or its resume, ends its query under that name. */
     private boolean isAnotherCallers(String id, @Nullable String holder) {
+        if (Holder.ANOTHER.equals(holder) && accounts.estate().has(Capability.DISCLAIMED_ENDINGS)) {
+            return true;
+        }
         if (holder != null || !accounts.estate().has(Capability.CONFIRMED_ENDINGS)) {
             return false;
         }
@@ -359,7 +362,8 @@ final class LeaseManager {
             return read(id);
         }
         Snapshot.ReplacedLease kept = Snapshot.ReplacedLease.withoutSuccessor(
-                held.stored(), held.resumption == null ? List.of(requireNonNull(submitterOf(held))) : null);
+                held.stored(),
+                held.resumption == null ? List.of(requireNonNullElse(submitterOf(held), Holder.NO_NAME)) : null);
         replaced.add(kept, Claims.NONE);
         newlyReplaced.add(kept);
         return endNow(held, cause, actual);
@@ -486,7 +490,15 @@ final class LeaseManager {
             return UNREPORTED;
         }
         Decided decided = decided(held);
-        return new Outcome.Found(decided.query(), new QueryRecord(decided.decision(), leases.view(held)), first);
+        Lease lease = isUnreserved(decided) ? leases.view(held).asUnreserved() : leases.view(held);
+        return new Outcome.Found(decided.query(), new QueryRecord(decided.decision(), lease), first);
+    }
+
+    /** A query that can slow has said that its holder asks for speeds, and so has one that is preemptible by its own word. */
+    private boolean isUnreserved(Decided admitted) {
+        return ((Decision.Admission) admitted.decision()).placement().rigid()
+                && !requireNonNull(admitted.query()).preemptible()
+                && accounts.estate().has(Capability.UNRESERVED_LEASES);
     }
 
     private static Outcome found(Decided settled) {

@@ -88,6 +88,9 @@ final class QueryManager {
         if (earlier != null) {
             return earlier;
         }
+        if (accounts.estate().isJoining(query.tenant())) {
+            return new Outcome.Refused("its tenant is about to come under a quota");
+        }
         Claims claims = Claims.of(accounts.estate(), query, admission.placement());
         if (claims == null) {
             return new Outcome.Refused("the placement does not match the estate");

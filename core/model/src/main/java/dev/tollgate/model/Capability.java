@@ -156,7 +156,16 @@ public enum Capability {
     STANDBYS(FeatureLevel.FIVE),
 
     /** A new cell can be the next generation of a fenced one, and answer that cell's IDs from its archive. */
-    RESTORED_CELLS(FeatureLevel.FIVE);
+    RESTORED_CELLS(FeatureLevel.FIVE),
+
+    /** A version may hold back the admissions of tenants that the next one puts under a quota. */
+    JOINING_TENANTS(FeatureLevel.SIX),
+
+    /** A caller can say that it is not the holder, so that the room of a query with no label is kept too. */
+    DISCLAIMED_ENDINGS(FeatureLevel.SIX),
+
+    /** A record says when only its tenant made a query preemptible, and then does not tell its caller to run. */
+    UNRESERVED_LEASES(FeatureLevel.SIX);
 
     private final int level;
 

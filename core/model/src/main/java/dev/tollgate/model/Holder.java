@@ -13,6 +13,9 @@ public final class Holder {
     /** What the holders of a query with no label call themselves. Nobody can resume a query under a name with a space. */
     public static final String NO_NAME = "no name";
 
+    /** A caller ends a query under this name to say that the holder, with or without a label, may still be running. */
+    public static final String ANOTHER = "not the holder";
+
     private Holder() {}
 
     public static String of(Query query) {

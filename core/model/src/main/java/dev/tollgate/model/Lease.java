@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param line null unless it is held, and the query that it replaced had paid some of its bill
  * @param claimedUsd null unless it is held, and relays have claimed. Then what they have added to its bill.
  * @param preempted null unless the cluster has stopped the query. A cell keeps it for its latest ones only.
+ * @param unreserved whether it is held, and its tenant has made it preemptible though the query does not say so. Its
+ *     caller may know nothing of speeds, and would then run on cores that are reserved for others.
  */
 public record Lease(
         State state,
@@ -23,7 +25,8 @@ public record Lease(
         @Nullable Resumed resumed,
         @Nullable Line line,
         @Nullable Double claimedUsd,
-        @Nullable Preempted preempted) {
+        @Nullable Preempted preempted,
+        @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unreserved) {
     /**
      * The query, and those before it that have paid toward its bill. Only relays of 0.5.0 count by it.
      *
@@ -62,7 +65,7 @@ public record Lease(
             @Nullable Resumed resumed,
             @Nullable Line line,
             @Nullable Double claimedUsd) {
-        this(state, remainingS, down, resumed, line, claimedUsd, null);
+        this(state, remainingS, down, resumed, line, claimedUsd, null, false);
     }
 
     public Lease(State state, double remainingS, List<String> down, @Nullable Resumed resumed) {
@@ -79,6 +82,18 @@ public record Lease(
 
     public Lease(State state, double remainingS) {
         this(state, remainingS, List.of());
+    }
+
+    public Lease withPromise(double promisedS, List<String> silent) {
+        return new Lease(state, promisedS, silent, resumed, line, claimedUsd, preempted, unreserved);
+    }
+
+    public Lease withPreempted(Preempted why) {
+        return new Lease(state, remainingS, down, resumed, line, claimedUsd, why, unreserved);
+    }
+
+    public Lease asUnreserved() {
+        return new Lease(state, remainingS, down, resumed, line, claimedUsd, preempted, true);
     }
 
     /** A lease is held until the first of the three endings. */

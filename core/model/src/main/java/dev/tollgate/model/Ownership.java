@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param raises the {@link GuaranteeRaise}s, from that level on, for cells that are new or have missed a version
  * @param restores oldest first. The list only grows.
  * @param closedKbps by name, the last capacity of each link that is removed or ends at a retired site, from {@link Capability#DEADLINES} on
+ * @param joining the tenants that this version admits nothing for, since the next may put them under a quota
  */
 public record Ownership(
         int foundingCells,
@@ -29,7 +30,8 @@ public record Ownership(
         @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, Long> loweredIn,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Raise> raises,
         @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Restore> restores,
-        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> closedKbps) {
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> closedKbps,
+        @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> joining) {
     /**
      * A resource never changes its owner. To move, it is listed again under a new index, and the old one is closed and
      * drains. The heir withholds whatever may still be in use under the old index.
@@ -68,6 +70,7 @@ public record Ownership(
     public record Restore(ArchivedCell history, int heir, long leasesEndInS, List<Integer> fenced) {}
 
     public Ownership {
+        joining = List.copyOf(requireNonNullElse(joining, List.of()));
         closedKbps = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(closedKbps, Map.of())));
         restores = List.copyOf(requireNonNullElse(restores, List.of()));
         quotaOwners = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(quotaOwners, Map.of())));
@@ -78,7 +81,7 @@ public record Ownership(
     }
 
     static Ownership founding(int cells) {
-        return new Ownership(cells, Map.of(), Map.of(), List.of(), Map.of(), List.of(), List.of(), Map.of());
+        return new Ownership(cells, Map.of(), Map.of(), List.of(), Map.of(), List.of(), List.of(), Map.of(), List.of());
     }
 
     int quotaOwner(String name, int index) {

@@ -19,8 +19,13 @@ public record QueryRecord(Decision decision, @Nullable Lease lease) {
     }
 
     /** Whether the holder is promised any time. */
-    public boolean mayRun() {
+    public boolean promisesTime() {
         return lease != null && held() && lease.remainingS() > 0;
+    }
+
+    /** Whether it may run on the terms that its query asked for. See {@link Lease#unreserved}. */
+    public boolean mayRun() {
+        return lease != null && promisesTime() && !lease.unreserved();
     }
 
     /** The public form, in which the decision's fields stand beside the lease. */

@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The listed tenants, each under its {@code parent}. A look-up by name takes one hash. */
@@ -70,16 +72,14 @@ public final class TenantTree {
     }
 
     /**
-     * An ancestor's quota that is in force here, and that the tenant comes under only in the next tree. The tenant's running queries
+     * A quota that is in force here, and that the tenant comes under only in the next tree. The tenant's running queries
      * have no claim on it, so with them it could be exceeded. Null if there is none.
      */
     public @Nullable String quotaJoinedIn(TenantTree next, String name) {
         Tenant tenant = find(name);
         for (TenantLimit level : next.of(name).levels()) {
             Tenant inForce = byName.get(level.name());
-            if (inForce == null
-                    || level.name().equals(next.of(name).name())
-                    || (tenant != null && tenant.isWithin(level.name()))) {
+            if (inForce == null || (tenant != null && tenant.isWithin(level.name()))) {
                 continue;
             }
             for (String quota : Quota.setBy(level).keySet()) {
@@ -89,6 +89,24 @@ public final class TenantTree {
             }
         }
         return null;
+    }
+
+    /** Every tenant that has a {@link #quotaJoinedIn} the next tree, in alphabetical order. */
+    public List<String> joinersIn(TenantTree next) {
+        // A tenant whose entry is deleted comes under "*".
+        return Stream.concat(
+                        byName.keySet().stream(),
+                        Stream.concat(next.byName.keySet().stream(), Stream.of(TenantLimit.OTHERS)))
+                .distinct()
+                .filter(name -> quotaJoinedIn(next, name) != null)
+                .sorted()
+                .toList();
+    }
+
+    /** The one of those names that covers the tenant, or null. {@link TenantLimit#OTHERS} covers all that are not listed. */
+    public @Nullable String coveredBy(Set<String> names, String tenant) {
+        String name = names.contains(tenant) || byName.containsKey(tenant) ? tenant : TenantLimit.OTHERS;
+        return names.contains(name) ? name : null;
     }
 
     private Tenant place(TenantLimit limit, Map<String, TenantLimit> listed) {

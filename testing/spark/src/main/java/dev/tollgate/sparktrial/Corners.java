@@ -68,7 +68,7 @@ record Corners(Trial trial) {
                         .formatted(Estate.CORES - (Estate.CORES / 4 - 1)));
         trial.estate.tollgate("submit", hog);
         compare(analyst, "split", "SELECT carrier, count(*), sum(id) FROM many GROUP BY 1 ORDER BY 1");
-        trial.estate.tollgate("cancel", "hog");
+        trial.estate.release("hog");
         Bill bill = trial.estate.bill("split");
         bill.placements().forEach(line -> System.out.println("   placed  " + line));
         System.out.println(

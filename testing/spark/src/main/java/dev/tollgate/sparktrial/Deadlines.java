@@ -23,7 +23,7 @@ record Deadlines(Trial trial, Analyst analyst) {
         String other = trial.estate.hold("other", "sin", Estate.CORES);
         CompletableFuture<Analyst.Reply> running = send("sin is full for a while", SUM, 600);
         Processes.await("it to wait", () -> trial.estate.hasWaiting() || running.isDone());
-        trial.estate.tollgate("cancel", other);
+        trial.estate.release(other);
         Analyst.Reply reply = check(running.join(), SUM);
         trial.checks.that(reply.tasksAtOnce().containsKey(trial.spark.host("sin")), "its scan was moved");
     }
@@ -31,7 +31,7 @@ record Deadlines(Trial trial, Analyst analyst) {
     private void movesToEndInTime() throws Exception {
         String other = trial.estate.hold("other", "sin", Estate.CORES);
         Analyst.Reply reply = check(send("sin stays full", SUM, 16).join(), SUM);
-        trial.estate.tollgate("cancel", other);
+        trial.estate.release(other);
         trial.checks.that(!reply.tasksAtOnce().containsKey(trial.spark.host("sin")), "it ran at sin");
     }
 
@@ -47,7 +47,7 @@ record Deadlines(Trial trial, Analyst analyst) {
             other = trial.estate.awaitTurn("other", Lake.HOME, Estate.CORES);
         }
         check(running.join(), sql);
-        trial.estate.tollgate("cancel", other.join());
+        trial.estate.release(other.join());
         List<JsonNode> admissions = trial.estate.bill(label).admissions;
         trial.checks.that(admissions.size() > 2, "its rows had no stage of their own");
         trial.checks.that(

@@ -106,7 +106,7 @@ record DeltaTables(Trial trial) {
         trial.checks.that(Files.exists(folder.resolve("_delta_log/00000000000000000000.json")), "it made no commit");
         trial.checks.that(!running.isDone(), "it did not wait for room");
         refused(placed, "INSERT INTO parcels VALUES (1)", "did not admit the query");
-        trial.estate.tollgate("cancel", other);
+        trial.estate.release(other);
         System.out.println("== " + label + "\n   " + running.join().error());
         trial.checks.that(running.join().error().isEmpty(), "it was refused after its commit");
     }

@@ -214,6 +214,11 @@ final class Estate {
         return hold(tenant, site, Map.of("sites", List.of(site), "gb", 0, "cores", cores));
     }
 
+    /** Ends a query that {@link #hold} made, as its holder, so that its room is free at once. */
+    void release(String id) {
+        tollgate("cancel", "--holder", "no name", id);
+    }
+
     /** Reserves that rate on the link from that site to the driver's. */
     String holdLinkHome(String site, double gbps) throws Exception {
         List<String> ends = List.of(site, Lake.HOME);

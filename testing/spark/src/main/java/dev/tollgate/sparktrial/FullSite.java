@@ -9,7 +9,7 @@ record FullSite(Trial trial, Analyst analyst) {
         String sql = "SELECT sum(checksum % 10) FROM readings WHERE origin = 'sin' AND day = 1";
         String other = trial.estate.hold("other", "sin", Estate.CORES);
         Analyst.Reply reply = analyst.send(label, sql).join();
-        trial.estate.tollgate("cancel", other);
+        trial.estate.release(other);
         List<String> decisions = trial.estate.events().stream()
                 .filter(event -> event.at("/query/labels/job").asText().equals(label))
                 .map(event -> event.get("type").asText())

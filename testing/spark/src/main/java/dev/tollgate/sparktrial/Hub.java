@@ -16,7 +16,7 @@ record Hub(Trial trial, Analyst analyst) {
             String other = trial.estate.hold("other", "iad", Estate.CORES);
             running = analyst.send(label, sql);
             hold.awaitTask(running);
-            trial.estate.tollgate("cancel", other);
+            trial.estate.release(other);
             trial.estate.kill("relay", "sin");
         }
         Analyst.Reply reply = running.join();

@@ -89,7 +89,7 @@ record Leases(Trial trial, Analyst analyst) {
         refusals.refused("INSERT INTO strict SELECT int(id) FROM range(3)", "did not admit");
         trial.checks.that(Files.exists(otherAppend), "a refused write deleted the files of another append");
         analyst.rows("RESET spark.tollgate.maxWaitSeconds");
-        others.forEach(other -> trial.estate.tollgate("cancel", other));
+        others.forEach(other -> trial.estate.release(other));
         List<String> right = trial.reference.rows(Cells.COUNT_KEPT_RDD.of(rows));
         for (String use : uses) {
             Analyst.Reply again = analyst.send("again", use).join();

@@ -52,7 +52,7 @@ final class ShadowMode {
 
         String other = trial.estate.hold("other", Lake.HOME, Estate.CORES);
         expect("SELECT sum(id) FROM range(10)", "would queue");
-        trial.estate.tollgate("cancel", other);
+        trial.estate.release(other);
         cable.cut();
         expect(far, "has no quote");
         cable.mend();

@@ -65,7 +65,7 @@ record Speeds(Trial trial, Analyst analyst) {
         double tookS = (System.nanoTime() - heldNanos) / 1e9;
         System.out.printf("== %s: after %.1f s%n", label, tookS);
         trial.checks.that(tookS <= MOST_TAKE_BACK_S, "that is too late");
-        trial.estate.tollgate("cancel", other);
+        trial.estate.release(other);
         Processes.await("its cores to come again", () -> tasks() > 1 || running.isDone());
         trial.checks.that(!running.isDone(), "it did not speed up again");
         check(running.join(), sql.formatted(0));
@@ -76,7 +76,7 @@ record Speeds(Trial trial, Analyst analyst) {
         String other = trial.estate.hold("other", Lake.HOME, Estate.CORES);
         Analyst.Reply reply = send(label, "SELECT count(*) FROM readings WHERE origin = 'sin' AND day = 1", 8)
                 .join();
-        trial.estate.tollgate("cancel", other);
+        trial.estate.release(other);
         System.out.printf("== %s: after %.1f s, %s%n", label, reply.seconds(), reply.error());
         trial.checks.that(reply.error().contains(DEADLINE), "it did not stop for its deadline");
         trial.checks.that(reply.seconds() > 6 && reply.seconds() < 12, "it did not stop near its deadline");

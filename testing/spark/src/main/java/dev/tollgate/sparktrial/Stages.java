@@ -86,7 +86,7 @@ record Stages(Trial trial, Analyst analyst) {
         List<String> others =
                 List.of(trial.estate.holdLinkHome("sin", 99.994), trial.estate.holdLinkHome("iad", 99.994));
         Bill bill = finishes(label, "SELECT count(DISTINCT checksum - shipment_id)" + AT_SIN);
-        others.forEach(other -> trial.estate.tollgate("cancel", other));
+        others.forEach(other -> trial.estate.release(other));
         bill.placements().forEach(line -> System.out.println("   placed  " + line));
         List<Boolean> replaces = bill.admissions.stream()
                 .map(admission -> admission.at("/query/replaces").isTextual())
@@ -102,7 +102,7 @@ record Stages(Trial trial, Analyst analyst) {
         trial.checks.that(error.contains("did not admit the query"), "it was not refused: " + error);
         trial.checks.that(trial.estate.bill(label).admissions.isEmpty(), "it was refused halfway");
         CompletableFuture<Analyst.Reply> running = keptFromItsLastStage("the driver's site is full");
-        trial.estate.tollgate("cancel", other);
+        trial.estate.release(other);
         check(running.join(), WITHOUT_ROOM);
     }
 
@@ -112,7 +112,7 @@ record Stages(Trial trial, Analyst analyst) {
         try (AutoCloseable down = outage.call()) {
             TimeUnit.SECONDS.sleep(BRIEF_OUTAGE_S);
         }
-        trial.estate.tollgate("cancel", other);
+        trial.estate.release(other);
         List<String> causes = check(running.join(), WITHOUT_ROOM).causes();
         trial.checks.that(causes.equals(List.of("completed", "completed")), "its stages were released as " + causes);
     }
@@ -129,7 +129,7 @@ record Stages(Trial trial, Analyst analyst) {
         trial.checks.that(error.contains("Tollgate cannot be reached"), "it did not fail for that");
         trial.checks.that(seconds >= 8 && seconds <= MOST_OUTAGE_S, "it did not fail after about 10 s");
         trial.estate.tollgate("up");
-        trial.estate.tollgate("cancel", other);
+        trial.estate.release(other);
         finishes("the same statement, once Tollgate is back", COUNT);
         Bill bill = trial.estate.bill(label);
         System.out.println("   the failed statement's releases: " + bill.causes());
@@ -190,7 +190,7 @@ record Stages(Trial trial, Analyst analyst) {
         }
         Processes.await("its end", () -> rejections(label) > 0 || running.isDone());
         trial.checks.that(rejections(label) == 0, "its last stage had to wait");
-        trial.estate.tollgate("cancel", other.join());
+        trial.estate.release(other.join());
         checkResult(running.join(), sql);
     }
 

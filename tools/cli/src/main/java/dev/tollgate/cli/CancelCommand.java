@@ -1,8 +1,11 @@
 package dev.tollgate.cli;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.console.ClientCommand;
 import dev.tollgate.console.Wording;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.QueryRecord;
 import java.io.IOException;
@@ -15,7 +18,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "cancel",
-        description = "Ends queries' leases. A holder that has a name keeps its room until it has stopped."
+        description = "Ends queries' leases. A holder keeps its room until it has stopped."
                 + " An ID with no decision is rejected for good.")
 final class CancelCommand extends ClientCommand {
     @Parameters(arity = "1..*", paramLabel = "ID", description = "The queries' IDs.")
@@ -25,7 +28,8 @@ final class CancelCommand extends ClientCommand {
             names = "--holder",
             paramLabel = "NAME",
             description =
-                    "Says that this holder has stopped, which frees its room at once. Another's query is left alone.")
+                    "Says that this holder has stopped, which frees its room at once. Another's query is left alone."
+                            + " Give 'no name' for a query with no tollgate.holder label.")
     @Nullable
     String holder;
 
@@ -38,9 +42,11 @@ final class CancelCommand extends ClientCommand {
         ids.forEach(QueryId::check);
         try (TollgateClient client = connect()) {
             for (String id : ids) {
-                QueryRecord record = holder == null
-                        ? client.blocking().cancel(id)
-                        : client.blocking().cancelAs(holder, id);
+                QueryRecord record = client.blocking().cancelAs(requireNonNullElse(holder, Holder.ANOTHER), id);
+                if (holder == null && record.held()) {
+                    // Until the feature level is 6, that name passes for some other holder's, and ends nothing.
+                    record = client.blocking().cancel(id);
+                }
                 print(json, record, List.of(Wording.headline(record)));
             }
             return 0;

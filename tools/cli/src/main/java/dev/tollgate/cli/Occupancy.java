@@ -44,7 +44,17 @@ final class Occupancy {
                 && known(resource)
                 && seen.healthy() <= resource.capacity()
                 && seen.reserved() + seen.lentIdle() <= resource.capacity()
-                && (resource.capacity() > 0 || seen.onSpare() == 0);
+                && (resource.capacity() > 0
+                        || (seen.onSpare() == 0 && mayRunUnseen(resource).isEmpty()));
+    }
+
+    /** Work on spare needs no loan, so only its own cell knows of it. These cells have not said whether they have any. */
+    private List<String> mayRunUnseen(Resource resource) {
+        boolean hasSpare = resource.kind() == Resource.Kind.COMPUTE || resource.kind() == Resource.Kind.LINK;
+        return view.cells().stream()
+                .filter(cell -> hasSpare && !cell.reachable() && !cell.fenced())
+                .map(CapacityView.CellView::name)
+                .toList();
     }
 
     /** Nobody reports a fenced cell's resources, so they count only if they are closed, or have just been lowered. */
@@ -81,6 +91,9 @@ final class Occupancy {
         if (resource.capacity() == 0 && seen.onSpare() > 0) {
             return Wording.amount(resource.name(), excess + seen.onSpare()) + " to go, "
                     + Wording.amount(resource.name(), seen.onSpare()) + " of that on spare";
+        }
+        if (resource.capacity() == 0 && excess <= 0 && !mayRunUnseen(resource).isEmpty()) {
+            return "work of the silent cell " + mayRunUnseen(resource).get(0) + " may run there on spare";
         }
         return excess > 0 ? Wording.amount(resource.name(), excess) + " to go" : "its cell has yet to hear of it";
     }

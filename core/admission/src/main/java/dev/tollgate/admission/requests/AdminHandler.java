@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** Answers operators: the cell's report, changes of topology, and fences. */
@@ -36,12 +37,15 @@ public final class AdminHandler {
             "Only the first cell that is not fenced changes the topology, once the others know of the fence.");
     private static final Answer RESTORED = new Answer.Unavailable(
             "After an override, the topology changes only once every other cell has answered, or is fenced.");
+    private static final long LONGEST_HOLD = 15 * Timeline.SECOND;
 
     private final LeaderContext context;
     private final ResourceStates states;
     private final Peers peers;
     private final IntSupplier undecided;
     private final IntSupplier inLine;
+    private long heldVersion;
+    private long heldSince;
 
     public AdminHandler(LeaderContext context, IntSupplier undecided, IntSupplier inLine) {
         this.context = context;
@@ -56,6 +60,7 @@ public final class AdminHandler {
         parts.serve(
                 Request.Assign.class,
                 (assign, reply) -> assign(assign.cell(), assign.assignment(), assign.baseVersion(), reply));
+        parts.serve(Request.HoldBack.class, this::holdBack);
         parts.serve(Request.Fence.class, (fence, reply) -> fence(fence.cell(), reply));
         parts.serve(Request.Report.class, (report, reply) -> report(reply));
         parts.serve(Request.RaiseFeatureLevel.class, this::raiseFeatureLevel);
@@ -64,6 +69,7 @@ public final class AdminHandler {
             if (!rollbacks.awaited() && !rollbacks.wentBack()) {
                 raiseOldData();
                 renumberAfterOverride();
+                endAbandonedHold();
             }
             if (context.outbox().isReplaced() && !peers.isFenced(states.cell())) {
                 context.proposals().add(peers.fence(states.cell()), outcome -> {});
@@ -80,7 +86,6 @@ public final class AdminHandler {
     }
 
     private void amend(Topology topology, long baseVersion, Consumer<Answer> reply) {
-        ClusterConfig clusterConfig = states.estate().charter();
         ClusterConfig next;
         try {
             next = amendment().edit(topology);
@@ -92,8 +97,36 @@ public final class AdminHandler {
             reply.accept(whyNotAmending());
             return;
         }
-        Entry entry = baseVersion == clusterConfig.version() ? new Entry.Amend(next) : new Entry.Barrier();
-        context.proposals().add(entry, reply, outcome -> amended(next.topology(), baseVersion));
+        change(next, baseVersion, reply, () -> amended(next.topology(), baseVersion));
+    }
+
+    /** Logs the next version only if the request was built on the one in force. */
+    private void change(ClusterConfig next, long baseVersion, Consumer<Answer> reply, Supplier<Answer> result) {
+        Entry entry = baseVersion == states.estate().charter().version() ? new Entry.Amend(next) : new Entry.Barrier();
+        context.proposals().add(entry, reply, outcome -> result.get());
+    }
+
+    private Answer syncedIfInForce(ClusterConfig next, long baseVersion) {
+        return states.estate().charter().equals(next) ? synced() : stale(baseVersion);
+    }
+
+    private void holdBack(Request.HoldBack hold, Consumer<Answer> reply) {
+        if (mayAmend()) {
+            ClusterConfig next = amendment().holdBack(hold.tenants());
+            change(next, hold.baseVersion(), reply, () -> syncedIfInForce(next, hold.baseVersion()));
+        } else {
+            reply.accept(whyNotAmending());
+        }
+    }
+
+    /** The node that asked for the hold may have died before it made its edit. */
+    private void endAbandonedHold() {
+        if (states.estate().charter().owners().joining().isEmpty() || states.version() != heldVersion) {
+            heldVersion = states.version();
+            heldSince = context.time().now();
+        } else if (context.time().now() - heldSince > LONGEST_HOLD && !isChanging()) {
+            holdBack(new Request.HoldBack(List.of(), heldVersion), answer -> {});
+        }
     }
 
     /** A repeat finds nothing to change, and a late one undoes no later change. */
@@ -115,12 +148,7 @@ public final class AdminHandler {
         } else if (!mayAmend()) {
             reply.accept(whyNotAmending());
         } else {
-            Entry entry = baseVersion == config.version() ? new Entry.Amend(next) : new Entry.Barrier();
-            context.proposals()
-                    .add(
-                            entry,
-                            reply,
-                            outcome -> states.estate().charter().equals(next) ? synced() : stale(baseVersion));
+            change(next, baseVersion, reply, () -> syncedIfInForce(next, baseVersion));
         }
     }
 

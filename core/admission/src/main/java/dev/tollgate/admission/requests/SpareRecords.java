@@ -74,16 +74,7 @@ public final class SpareRecords {
         Lease lease = record.lease();
         return lease == null || lease.state() == Lease.State.COMPLETED
                 ? record
-                : new QueryRecord(
-                        record.decision(),
-                        new Lease(
-                                lease.state(),
-                                lease.remainingS(),
-                                lease.down(),
-                                lease.resumed(),
-                                lease.line(),
-                                lease.claimedUsd(),
-                                why));
+                : new QueryRecord(record.decision(), lease.withPreempted(why));
     }
 
     private void note(Request.NoteSpare request, Consumer<Answer> reply) {

@@ -65,6 +65,11 @@ public final class LiveLeases {
         return Collections.unmodifiableCollection(byId.values());
     }
 
+    /** The held ones, and those that have ended but keep their room. */
+    public Stream<HeldLease> withRoom() {
+        return Stream.concat(byId.values().stream(), replaced.values().stream().map(ReplacedLease::lease));
+    }
+
     /** A lease time by which all have run out unless they are renewed, the replaced ones too. */
     public long lastDeadlineMs(long clockMs) {
         return LongStream.concat(

@@ -10,6 +10,7 @@ import dev.tollgate.model.Estate;
 import dev.tollgate.model.Home;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.SavedTopology;
+import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
@@ -112,7 +113,12 @@ final class CellEndpoints {
                     }
                     // A leader of an earlier release would skip a newer field, and make the move without it.
                     move.assignment().checkLevel(cluster.estate().charter());
-                    return cluster.askFirstCell(move, deadline);
+                    Topology edited = move.assignment().topology();
+                    // A repeat or a stale request changes nothing, and the leader says which it is.
+                    return edited == null || move.baseVersion() != config.version()
+                            ? cluster.askFirstCell(move, deadline)
+                            : new NewParents(cluster, config, edited)
+                                    .make(version -> new Request.Assign(cell, move.assignment(), version), deadline);
                 })
                 .thenCompose(answer -> answer instanceof Answer.Synced synced
                         ? onceSpread(synced, excused, deadline)

@@ -193,9 +193,8 @@ final class EstateEndpoints {
             return onceSpread(synced, deadline);
         }
         base.require(config.version());
-        return new NewParents(config.topology(), edited)
-                .check(cluster, synced, deadline)
-                .thenCompose(allowed -> cluster.askFirstCell(new Request.Amend(edited, config.version()), deadline))
+        return new NewParents(cluster, config, edited)
+                .make(version -> new Request.Amend(edited, version), deadline)
                 .thenCompose(answer -> answer instanceof Answer.Invalid
                         ? explain(answer, config.version(), edited, deadline)
                         : answer instanceof Answer.Synced made

@@ -2,111 +2,108 @@ package dev.tollgate.server.http;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
-import dev.tollgate.model.ActivityView;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.model.QueryFilter;
-import dev.tollgate.model.QueryList;
-import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TenantTree;
 import dev.tollgate.model.Topology;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
-import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
- * A lease keeps the claims that it was admitted with. So a tenant that came under another's quota while its queries ran
- * would take that quota's members past it. This refuses such an edit.
+ * A lease keeps the claims that it was admitted with. So a tenant that came under a quota while its queries ran would take
+ * that quota's members past it. Such an edit is made in steps:
+ *
+ * <ol>
+ *   <li>Every cell says that the tenant runs nothing. Most refusals come here, and change no version.
+ *   <li>A version holds the tenant's admissions back, and every cell takes that up.
+ *   <li>Every cell says again that the tenant runs nothing. That now stays true.
+ *   <li>The edit replaces exactly that version. If it cannot, a version with the old topology does.
+ * </ol>
  */
 final class NewParents {
-    private static final long CELL_TIMEOUT_MS = 5000;
+    private static final long STEP_TIMEOUT_MS = 5000;
 
-    /** Each look-up walks all of a cell's leases. */
-    private static final int MOST_LOOK_UPS = 16;
-
-    private static final String RUNS_QUERIES =
-            "it has running queries, which that quota would not count. First give it max_running: 0, and let them end.";
-
+    private final ClusterRouter cluster;
+    private final ClusterConfig inForce;
     private final Topology edited;
-    private final List<String> joining;
     private final TenantTree before;
     private final TenantTree after;
+    private final List<String> joining;
 
-    NewParents(Topology inForce, Topology edited) {
+    NewParents(ClusterRouter cluster, ClusterConfig inForce, Topology edited) {
+        this.cluster = cluster;
+        this.inForce = inForce;
         this.edited = edited;
-        before = new TenantTree(inForce);
+        before = new TenantTree(inForce.topology());
         after = new TenantTree(edited);
-        // A tenant whose entry is deleted comes under the parent of "*".
-        joining = Stream.concat(edited.tenants().stream(), inForce.tenants().stream())
-                .map(TenantLimit::name)
-                .distinct()
-                .filter(name -> before.quotaJoinedIn(after, name) != null)
-                .toList();
+        joining = before.joinersIn(after);
     }
 
-    /** Fails with an {@link HttpRefusal}. No cell is asked unless some tenant comes under a quota. */
-    CompletableFuture<?> check(ClusterRouter cluster, Answer.Synced inForce, Deadline deadline) {
+    /**
+     * Fails with an {@link HttpRefusal}. Unless some tenant comes under a quota, it only sends the edit.
+     *
+     * @param editOf the request that makes the edit, given the version that it replaces
+     */
+    CompletableFuture<Answer> make(LongFunction<Request> editOf, Deadline deadline) {
         if (joining.isEmpty()) {
-            return CompletableFuture.completedFuture(joining);
+            return cluster.askFirstCell(editOf.apply(inForce.version()), deadline);
         }
-        ClusterConfig config = inForce.charter();
-        Deadline forCells = Deadline.after(Math.min(CELL_TIMEOUT_MS, deadline.remainingMs()));
-        return CompletableFuture.allOf(IntStream.range(0, config.cells().size())
-                .filter(cell ->
-                        !inForce.fencedCells().contains(config.cells().get(cell).name()))
-                .mapToObj(cell ->
-                        requireIdle(config.cells().get(cell).name(), request -> cluster.ask(cell, request, forCells)))
+        if (!Capability.JOINING_TENANTS.isIn(inForce.featureLevel())) {
+            throw refusal(400, joining.get(0), "that cannot be done until every replica and agent runs this release.");
+        }
+        return requireIdle(deadline)
+                .thenCompose(idle -> cluster.askFirstCell(new Request.HoldBack(joining, inForce.version()), deadline))
+                .thenCompose(answer -> answer instanceof Answer.Synced held
+                        ? makeOrLetGo(editOf, held.charter().version(), deadline)
+                        : CompletableFuture.completedFuture(answer));
+    }
+
+    private CompletableFuture<Answer> makeOrLetGo(LongFunction<Request> editOf, long held, Deadline deadline) {
+        CompletableFuture<Answer> made = new Spread(cluster)
+                .silentOnceOthersHave(held, Set.of(), step(deadline))
+                .thenCompose(silent -> {
+                    if (!silent.isEmpty()) {
+                        throw silent(silent.get(0));
+                    }
+                    return requireIdle(deadline);
+                })
+                .thenCompose(idle -> cluster.askFirstCell(editOf.apply(held), deadline));
+        return made.handle((answer, fault) -> answer instanceof Answer.Synced)
+                .thenCompose(succeeded -> succeeded
+                        ? made
+                        : cluster.askFirstCell(new Request.HoldBack(List.of(), held), step(deadline))
+                                .thenCompose(released -> made));
+    }
+
+    private CompletableFuture<Void> requireIdle(Deadline deadline) {
+        return CompletableFuture.allOf(IntStream.range(0, inForce.cells().size())
+                .filter(cell -> !cluster.fencedCells()
+                        .contains(inForce.cells().get(cell).name()))
+                .mapToObj(cell -> cluster.ask(cell, new Request.FindRunning(joining), step(deadline))
+                        .thenAccept(
+                                answer -> requireIdle(inForce.cells().get(cell).name(), answer)))
                 .toArray(CompletableFuture[]::new));
     }
 
-    /** The view of the day pools some tenants, so those are looked up among the leases themselves. */
-    CompletableFuture<?> requireIdle(String cell, Function<Request, CompletableFuture<Answer>> ask) {
-        return ask.apply(new Request.ReadActivity(Instant.now(), null)).thenComposeAsync(answer -> {
-            if (!(answer instanceof Answer.Day day)) {
-                throw silent(cell);
-            }
-            boolean anyIsPooled = false;
-            for (ActivityView.TenantUse use : day.view().tenants()) {
-                if (use.running() > 0 && use.tenant().equals(ActivityView.OTHER_TENANTS)) {
-                    anyIsPooled = true;
-                } else if (use.running() > 0 && before.quotaJoinedIn(after, use.tenant()) != null) {
-                    throw refusal(400, use.tenant(), RUNS_QUERIES);
-                }
-            }
-            return anyIsPooled ? lookUpEach(cell, ask) : CompletableFuture.<Void>completedFuture(null);
-        });
-    }
-
-    private CompletableFuture<Void> lookUpEach(String cell, Function<Request, CompletableFuture<Answer>> ask) {
-        if (joining.contains(TenantLimit.OTHERS)) {
-            throw refusal(400, TenantLimit.OTHERS, RUNS_QUERIES);
+    private void requireIdle(String cell, Answer answer) {
+        if (!(answer instanceof Answer.Running running)) {
+            throw silent(cell);
         }
-        if (joining.size() > MOST_LOOK_UPS) {
+        if (running.tenant() != null) {
             throw refusal(
                     400,
-                    joining.get(0),
-                    "the cell " + cell + " runs queries of many unlisted tenants. Move at most " + MOST_LOOK_UPS
-                            + " tenants at a time.");
+                    running.tenant(),
+                    "it has running queries, which that quota would not count. First give it max_running: 0, and let them end.");
         }
-        return CompletableFuture.allOf(joining.stream()
-                .map(tenant -> ask.apply(oneRunningQueryOf(tenant)).thenAccept(answer -> {
-                    if (!(answer instanceof Answer.Listed running)) {
-                        throw silent(cell);
-                    }
-                    if (!running.items().isEmpty() || running.next() != null) {
-                        throw refusal(400, tenant, RUNS_QUERIES);
-                    }
-                }))
-                .toArray(CompletableFuture[]::new));
     }
 
-    private static Request oneRunningQueryOf(String tenant) {
-        return new Request.ListQueries(
-                new QueryFilter(QueryList.State.RUNNING, "", tenant, null, null, null, null), null, 1);
+    private static Deadline step(Deadline whole) {
+        return Deadline.after(Math.min(STEP_TIMEOUT_MS, whole.remainingMs()));
     }
 
     private HttpRefusal silent(String cell) {
@@ -121,7 +118,7 @@ final class NewParents {
         int index = edited.tenants().indexOf(after.of(tenant).levels().get(0));
         return new HttpRefusal(
                 status,
-                "tenants[" + index + "].parent",
+                after.of(tenant).name().equals(tenant) ? "tenants[" + index + "].parent" : "tenants",
                 "would put '" + tenant + "' under the quota " + before.quotaJoinedIn(after, tenant) + ", but " + why);
     }
 }

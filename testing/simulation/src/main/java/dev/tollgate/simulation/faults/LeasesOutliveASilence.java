@@ -108,7 +108,7 @@ final class LeasesOutliveASilence {
             world.ask(home.siteOf(0), home.cell(), request, answer -> {
                 lastAnswer = answer;
                 if (answer instanceof Answer.Recorded recorded
-                        && recorded.record().mayRun()) {
+                        && recorded.record().promisesTime()) {
                     long remaining = Scheduler.micros(
                             requireNonNull(recorded.record().lease()).remainingS());
                     if (until == 0) {

@@ -30,7 +30,7 @@ final class ShrinkingIsAdmitted {
         site = dice.pick(estate.topology().sites());
         String id = "large" + world.scheduler().now() + estate.suffixOf(home.cell());
         large = query(id, 0.7 * site.millicores() / 1000);
-        ask(large, record -> runs = record.mayRun());
+        ask(large, record -> runs = record.promisesTime());
     }
 
     /** Only where the site and its guarantees are as they were. */

@@ -120,7 +120,7 @@ final class WaitersAreServed {
                 return false;
             }
             decided.accept(recorded.record().decision());
-            if (recorded.record().mayRun()) {
+            if (recorded.record().promisesTime()) {
                 Request complete = new Request.Complete(query.id(), null);
                 calls.plan(
                         world.scheduler().now() + Scheduler.micros(runsS),

@@ -47,7 +47,7 @@ public final class ArchivedIdsStay implements Invariant {
             return;
         }
         int home = estate.homeOf(about.id());
-        if (home == leader.cell() && record != null && record.lease() != null && record.mayRun()) {
+        if (home == leader.cell() && record != null && record.lease() != null && record.promisesTime()) {
             promisedUntil.merge(
                     about.id(), askedAt + Scheduler.micros(record.lease().remainingS()), Math::max);
         }
@@ -85,7 +85,7 @@ public final class ArchivedIdsStay implements Invariant {
         } else if (record.lease() == null || ending != null) {
             return record.lease() == null || record.lease().state() == ending;
         } else if (record.held()) {
-            return onlyReads && mayBeOpen && !record.mayRun();
+            return onlyReads && mayBeOpen && !record.promisesTime();
         }
         long now = world.scheduler().now();
         shownExpiredAt.putIfAbsent(id, now);

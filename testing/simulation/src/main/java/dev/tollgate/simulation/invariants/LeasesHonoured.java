@@ -52,7 +52,7 @@ public final class LeasesHonoured implements Invariant {
     @Override
     public void answered(LeaderProcess leader, Request request, Answer answer, long askedAt) {
         QueryRecord record = Answers.recordOf(answer);
-        if (record != null && record.lease() != null && record.mayRun()) {
+        if (record != null && record.lease() != null && record.promisesTime()) {
             long until = askedAt + Scheduler.micros(record.lease().remainingS());
             promises.computeIfAbsent(record.id(), id -> new ArrayList<>()).add(new Promise(askedAt, until));
         }
