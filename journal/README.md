@@ -31,6 +31,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Tenants that cannot hurt each other](tenants.md)
 - [Chargeback](chargeback.md)
 - [Nested tenants, and limits on runs](nested-tenants.md)
+- [Putting a tenant under a quota](joining-a-quota.md)
 - [Sharing by weight](weights.md)
 - [Choosing copies](copies.md)
 - [Memory, GPUs and other named resources](named-resources.md)

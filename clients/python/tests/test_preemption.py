@@ -4,7 +4,7 @@ from collections.abc import Callable
 
 import pytest
 from test_speeds import speed
-from virtual import BUSY, PLACEMENT, Answer, World, usual
+from virtual import BUSY, PLACEMENT, Answer, World, held, usual
 
 from tollgate import Client, Preempted, Query, Reservation, _cover
 
@@ -18,6 +18,13 @@ def holder(world: World, speeds: Callable[[str], Answer]) -> Client:
         speeds(key) if op == "speed" else (200, {**usual(op, key)[1], "placement": RIGID})
     )
     return Client("http://node.invalid:1")
+
+
+def test_a_bare_submit_may_not_run_on_a_lease_that_reserves_nothing(world: World) -> None:
+    world.node.script = lambda op, key: held(key, unreserved=True)
+    record = Client("http://node.invalid:1").submit(QUERY)
+    assert record.held
+    assert not record.may_run
 
 
 def test_the_block_is_entered_only_once_the_work_may_run(world: World) -> None:

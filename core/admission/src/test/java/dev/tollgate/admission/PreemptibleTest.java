@@ -12,6 +12,7 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.pricing.LearnedPricing;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -62,6 +63,32 @@ class PreemptibleTest {
         assertThat(batch.preemptible().canSlow()).isEqualTo(canSlow);
         assertThat(batch.deadline() == null).isEqualTo(finishWithinS == null);
         assertThat(placementAt(5.2, "plain").reserved().millicores()).containsEntry("a", 100_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "batch, false, , false",
+        "batch, false, false, false",
+        "batch, false, true, true",
+        "batch, true, false, true",
+        "other, false, , true"
+    })
+    void aCallerIsToldToRunWithNothingReservedOnlyIfItsQuerySaysThatItFollowsSpeeds(
+            String tenant, boolean preemptible, Boolean canSlow, boolean mayRun) {
+        Query query = job("q", 100, "a")
+                .withTenant(tenant)
+                .withPreemptible(preemptible)
+                .withCanSlow(canSlow);
+        List<Answer> answers = new ArrayList<>();
+        cell.submit(0, query, LONG_S);
+        cell.at(1, () -> cell.leader.request(new Request.Renew("q"), answers::add, cell.now()));
+        cell.runUntil(2);
+        answers.add(cell.results.get("q").answer());
+
+        assertThat(answers).hasSize(2).allSatisfy(answer -> {
+            assertThat(((Answer.Recorded) answer).record().promisesTime()).isTrue();
+            assertThat(((Answer.Recorded) answer).record().mayRun()).isEqualTo(mayRun);
+        });
     }
 
     @Test

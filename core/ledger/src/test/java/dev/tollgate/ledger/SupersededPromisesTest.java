@@ -45,6 +45,12 @@ class SupersededPromisesTest {
         a stranger does not end a named lease         | a | cancel:q:b complete:q:b                   | 60
         a stranger does not end a plain lease         |   | cancel:q:b complete:q:b                   | 60
         a client that shares a named lease ends it    | a | complete:q:no_name                        | 0
+        an operator leaves a plain query its room     |   | cancel:q:not_the_holder 99                | 60
+        also when that is repeated                    |   | cancel:q:not_the_holder cancel:q:not_the_holder | 60
+        until its holder has heard                    |   | cancel:q:not_the_holder complete:q        | 0
+        or its promise has run out                    |   | cancel:q:not_the_holder 101               | 0
+        an operator leaves a named query its room     | a | cancel:q:not_the_holder cancel:q          | 60
+        an operator leaves a replaced query its room  |   | less:r cancel:q:not_the_holder            | 60
         """)
     void roomIsKeptUntilItsHolderSaysSoOrItsTimeRunsOut(String name, String submitter, String steps, double cores) {
         assertThat(after(FeatureLevel.LATEST, submitter, steps).reservedCores(TwoCells.FRA))
@@ -183,6 +189,18 @@ class SupersededPromisesTest {
     void levelThreeKeepsTheLastReleasesRules(String name, String submitter, String steps, double cores) {
         assertThat(after(FeatureLevel.THREE, submitter, steps).reservedCores(TwoCells.FRA))
                 .isEqualTo(cores);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, HELD", "6, CANCELLED"})
+    void aCallerThatIsNotTheHolderEndsTheLeaseOnlyFromLevelSix(int level, Lease.State state) {
+        Outcome read = after(level, null, "cancel:q:not_the_holder").apply(new Entry.Read("q"));
+
+        assertThat(
+                        read instanceof Outcome.Settled ended
+                                ? ended.ending()
+                                : ((Outcome.Found) read).record().lease().state())
+                .isEqualTo(state);
     }
 
     @Test

@@ -10,7 +10,7 @@ package dev.tollgate.model;
  * needs no capability only if it may be lost without harm. Refuse a user's new field below its level, with {@code
  * requireFor}. Packed records store their fields by position, so add a field only at the end.
  *
- * <p>testing/upgrade/check upgrades a cluster of the last release under load, and {@code StoredClustersIT} opens the
+ * <p>testing/upgrade/check upgrades clusters of the last two releases under load, and {@code StoredClustersIT} opens the
  * folders that each release wrote.
  */
 public enum Capability {

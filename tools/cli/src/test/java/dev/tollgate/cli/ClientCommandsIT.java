@@ -158,6 +158,21 @@ class ClientCommandsIT {
     }
 
     @Test
+    void aCancelledQueryWithNoLabelKeepsItsRoomUntilItsHolderHasHeard() throws Exception {
+        Input atC = new Input("", List.of("c"), 0, 60, 0, false, null, List.of("c"));
+        Query all = Query.of("plain@c", 60, List.of(atC)).withLeaseS(LONG_LEASE_S);
+        assertThat(client.submit(all.withMaxWaitS(120)).mayRun()).isTrue();
+
+        assertThat(tollgate("cancel", "plain@c").expect(0)).contains("ended: cancelled");
+
+        assertThat(client.submit(all.withId("early@c")).mayRun()).isFalse();
+        client.complete("plain@c", null);
+        assertThat(client.submit(all.withId("next@c").withMaxWaitS(120)).mayRun())
+                .isTrue();
+        client.cancel("next@c");
+    }
+
+    @Test
     void aLeaseThatCannotBeRenewedStopsTheCommand() throws Exception {
         Launch run = startStubborn("cut@a", SHORT_LEASE_S);
         cluster.pause(AGENT);

@@ -48,6 +48,25 @@ class OccupancyTest {
                 .containsExactly("a: 7 cores to go, 7 cores of that on spare");
     }
 
+    @Test
+    void aDrainingSiteIsNotEmptyWhileACellThatMayUseItsSpareIsSilent() {
+        Estate draining = estate(new Site("a", "r", 2, 8, Site.State.DRAINING));
+
+        assertThat(besideASilentCell(false).unsettled(estate(OPEN), draining))
+                .containsExactly("a: work of the silent cell far may run there on spare");
+        assertThat(besideASilentCell(true).unsettled(estate(OPEN), draining)).isEmpty();
+    }
+
+    private static Occupancy besideASilentCell(boolean fenced) {
+        return new Occupancy(new CapacityView(
+                List.of(new CapacityView.ResourceView(
+                        "a", 0, 0, 0, 0, 0, "all", true, CapacityView.Figures.FRESH, null, 0, 0, 0)),
+                List.of(
+                        new CapacityView.CellView("all", 0, true, null, false, 0, 0, 0, 0, List.of(), List.of()),
+                        new CapacityView.CellView("far", 0, false, null, fenced, 0, 0, 0, 0, List.of(), List.of())),
+                List.of()));
+    }
+
     private static Estate estate(Site site) {
         return new Estate(ClusterConfig.found(new Topology(List.of(site), List.of())));
     }
