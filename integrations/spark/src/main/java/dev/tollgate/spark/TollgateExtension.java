@@ -25,8 +25,11 @@ public final class TollgateExtension implements SparkSessionExtensionsProvider {
 
     @Override
     public BoxedUnit apply(SparkSessionExtensions extensions) {
-        SharedToken.guard(extensions, SparkEnv.get().conf());
+        boolean guardsToken = SharedToken.guard(extensions, SparkEnv.get().conf());
         if (Settings.isShadow(SparkEnv.get().conf())) {
+            if (guardsToken) {
+                HiveAnalyzer.addTo(extensions);
+            }
             addShadow(extensions);
             return BoxedUnit.UNIT;
         }

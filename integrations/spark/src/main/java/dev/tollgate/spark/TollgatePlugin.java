@@ -4,12 +4,17 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.spark.executors.CheckedExecutors;
 import dev.tollgate.spark.plan.Folder;
+import dev.tollgate.spark.plan.FolderWatch;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.ForbiddenFolders;
+import dev.tollgate.spark.plan.PathCheck;
 import dev.tollgate.spark.plan.ReadOnlyCopies;
 import dev.tollgate.spark.settings.Settings;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.spark.SparkContext;
@@ -22,11 +27,14 @@ import org.apache.spark.deploy.SparkHadoopUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The class to name in {@code spark.plugins}. It keeps a driver or an executor from starting where it could write one of a folder's
+ * The class to name in {@code spark.plugins}. It keeps a driver or an executor from running where it could write one of a folder's
  * several copies, or read a folder that may not reach its site. The extension cannot, since Spark starts executors before the first session, and does not load it there.
  * In shadow mode, which refuses nothing, it does nothing.
  */
 public final class TollgatePlugin implements SparkPlugin {
+    /** EX_NOPERM of sysexits.h. */
+    private static final int EXIT_STATUS = 77;
+
     /** The folders with which this driver started, and so its executors. */
     private static volatile List<Folder> seen = List.of();
 
@@ -46,6 +54,7 @@ public final class TollgatePlugin implements SparkPlugin {
     public DriverPlugin driverPlugin() {
         return new DriverPlugin() {
             private volatile @Nullable CheckedExecutors executors;
+            private volatile @Nullable FolderWatch watch;
 
             @Override
             public Map<String, String> init(SparkContext context, PluginContext plugin) {
@@ -53,8 +62,9 @@ public final class TollgatePlugin implements SparkPlugin {
                     return Map.of();
                 }
                 Folders folders = Settings.of(plugin.conf()).folders();
-                new ForbiddenFolders(folders, context.hadoopConfiguration(), List.of(folders.home())).check();
-                new ReadOnlyCopies(folders, context.hadoopConfiguration()).check(folder -> true);
+                watch = new FolderWatch(
+                        checks(folders, context.hadoopConfiguration(), List.of(folders.home()), folder -> true),
+                        refusal -> context.stop(EXIT_STATUS));
                 seen = folders.all();
                 if (!context.isLocal()) {
                     executors = CheckedExecutors.addTo(context);
@@ -71,6 +81,7 @@ public final class TollgatePlugin implements SparkPlugin {
             @Override
             public void shutdown() {
                 seen = List.of();
+                Optional.ofNullable(watch).ifPresent(FolderWatch::close);
             }
         };
     }
@@ -78,6 +89,8 @@ public final class TollgatePlugin implements SparkPlugin {
     @Override
     public ExecutorPlugin executorPlugin() {
         return new ExecutorPlugin() {
+            private volatile @Nullable FolderWatch watch;
+
             @Override
             public void init(PluginContext plugin, Map<String, String> fromDriver) {
                 if (plugin.executorID().equals("driver")) {
@@ -94,11 +107,26 @@ public final class TollgatePlugin implements SparkPlugin {
                         .map(Settings.Site::name)
                         .toList();
                 Configuration conf = SparkHadoopUtil.get().newConfiguration(plugin.conf());
-                new ForbiddenFolders(settings.folders(), conf, here).check();
-                new ReadOnlyCopies(settings.folders(), conf)
-                        .check(folder -> folder.sites().stream().anyMatch(here::contains));
+                Predicate<Folder> keptHere = folder -> folder.sites().stream().anyMatch(here::contains);
+                // An orderly exit would let its tasks go on meanwhile.
+                watch = new FolderWatch(
+                        checks(settings.folders(), conf, here, keptHere),
+                        refusal -> Runtime.getRuntime().halt(EXIT_STATUS));
                 Failable.get(() -> plugin.ask(plugin.executorID()));
             }
+
+            @Override
+            public void shutdown() {
+                Optional.ofNullable(watch).ifPresent(FolderWatch::close);
+            }
         };
+    }
+
+    private static List<PathCheck> checks(
+            Folders folders, Configuration conf, List<String> sites, Predicate<Folder> expected) {
+        return Stream.concat(
+                        new ForbiddenFolders(folders, conf, sites).checks(),
+                        new ReadOnlyCopies(folders, conf).checks(expected))
+                .toList();
     }
 }

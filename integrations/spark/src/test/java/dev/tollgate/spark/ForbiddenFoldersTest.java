@@ -1,17 +1,23 @@
 package dev.tollgate.spark;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.ForbiddenFolders;
+import dev.tollgate.spark.plan.PathCheck;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
@@ -19,6 +25,9 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.security.AccessControlException;
 import org.apache.spark.SparkConf;
+import org.apache.spark.SparkContext$;
+import org.apache.spark.scheduler.SparkListener;
+import org.apache.spark.scheduler.SparkListenerApplicationEnd;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.api.java.UDF1;
 import org.apache.spark.sql.types.DataTypes;
@@ -52,7 +61,7 @@ class ForbiddenFoldersTest {
         @Override
         public FileStatus[] listStatus(org.apache.hadoop.fs.Path folder) throws IOException {
             return switch (uri.getHost()) {
-                case "nothing" -> throw new AccessControlException("Permission denied");
+                case "nothing", "blind" -> throw new AccessControlException("Permission denied");
                 case "broken" -> throw new IOException("The name node is in safe mode.");
                 default -> super.listStatus(folder);
             };
@@ -60,7 +69,7 @@ class ForbiddenFoldersTest {
 
         @Override
         public FSDataInputStream open(org.apache.hadoop.fs.Path file, int bufferSize) throws IOException {
-            if (!uri.getHost().equals("reading")) {
+            if (!uri.getHost().matches("reading|blind")) {
                 throw new AccessDeniedException(file.toString());
             }
             return super.open(file, bufferSize);
@@ -75,18 +84,8 @@ class ForbiddenFoldersTest {
 
     @Test
     void noUdfRunsWhereItCouldOpenAForbiddenFile() {
-        SparkConf conf = LocalSpark.settings(lake)
-                .set("spark.plugins", TollgatePlugin.class.getName())
-                .set("spark.ui.enabled", "false")
-                .set("spark.driver.host", "127.0.0.1")
-                .set("spark.tollgate.folder.copied.sites", "fra")
-                .set("spark.tollgate.folder.wards.path", wards.toString())
-                .set("spark.tollgate.folder.wards.sites", "sin")
-                .set("spark.tollgate.folder.wards.allowedSites", "sin");
-
         assertThatThrownBy(() -> {
-                    try (SparkSession spark =
-                            SparkSession.builder().master("local").config(conf).create()) {
+                    try (SparkSession spark = startAtFra(wards)) {
                         spark.udf()
                                 .register(
                                         "cat",
@@ -97,6 +96,45 @@ class ForbiddenFoldersTest {
                     }
                 })
                 .hasMessageContaining("wards may reach only [sin]. This process is at [fra]");
+    }
+
+    @Test
+    void sparkStopsOnceAFolderThatWasEmptyHasAFile() throws Exception {
+        Path empty = Files.createDirectory(lake.resolve("empty"));
+        try (SparkSession spark = startAtFra(empty)) {
+            CountDownLatch ended = new CountDownLatch(1);
+            spark.sparkContext().addSparkListener(new SparkListener() {
+                @Override
+                public void onApplicationEnd(SparkListenerApplicationEnd end) {
+                    ended.countDown();
+                }
+            });
+            Files.move(file, empty.resolve("rows.csv"));
+
+            assertThat(ended.await(1, TimeUnit.MINUTES)).isTrue();
+            // The stop goes on in the background, and the next test needs it to be over.
+            while (SparkContext$.MODULE$.getActive().isDefined()) {
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(10));
+            }
+        }
+    }
+
+    @Test
+    @KnownBug("NEW5200")
+    void aForbiddenFileThatCanBeOpenedIsFoundThoughItsFolderCannotBeListed() {
+        assertThatThrownBy(() -> check("store://blind", true, "fra")).hasMessageContaining("could read");
+    }
+
+    private SparkSession startAtFra(Path restricted) {
+        SparkConf conf = LocalSpark.settings(lake)
+                .set("spark.plugins", TollgatePlugin.class.getName())
+                .set("spark.ui.enabled", "false")
+                .set("spark.driver.host", "127.0.0.1")
+                .set("spark.tollgate.folder.copied.sites", "fra")
+                .set("spark.tollgate.folder.wards.path", restricted.toString())
+                .set("spark.tollgate.folder.wards.sites", "sin")
+                .set("spark.tollgate.folder.wards.allowedSites", "sin");
+        return SparkSession.builder().master("local").config(conf).create();
     }
 
     @Test
@@ -155,6 +193,8 @@ class ForbiddenFoldersTest {
         Configuration conf = new Configuration();
         conf.setClass("fs.store.impl", Store.class, FileSystem.class);
         conf.setBoolean("fs.store.impl.disable.cache", true);
-        new ForbiddenFolders(new Folders(List.of(folder), "fra"), conf, here).check();
+        new ForbiddenFolders(new Folders(List.of(folder), "fra"), conf, here)
+                .checks()
+                .forEach(PathCheck::require);
     }
 }

@@ -39,6 +39,16 @@ record Refusals(Trial trial, Analyst analyst) {
         return settings;
     }
 
+    static void writeTables(Trial trial) throws IOException {
+        Path root = trial.lake.root();
+        Files.createDirectories(root.resolve("secrets"));
+        trial.reference.rows(
+                "CREATE TABLE parcels USING parquet PARTITIONED BY (origin) LOCATION '" + root.resolve("parcels")
+                        + "' AS SELECT id, if(id < 10, 'fra', 'sin') AS origin FROM range(0, 30, 1, 1)");
+        trial.reference.rows("CREATE TABLE visits USING parquet PARTITIONED BY (origin, who) LOCATION '"
+                + root.resolve("visits") + "' AS SELECT 1 AS id, 'iad' AS origin, 'ada' AS who");
+    }
+
     void run() throws Exception {
         unseenFolder();
         rowsThatStayAtHome();
@@ -52,8 +62,6 @@ record Refusals(Trial trial, Analyst analyst) {
 
     private void unseenFolder() throws IOException {
         Path parcels = trial.lake.root().resolve("parcels");
-        trial.reference.rows("CREATE TABLE parcels USING parquet PARTITIONED BY (origin) LOCATION '" + parcels
-                + "' AS SELECT id, if(id < 10, 'fra', 'sin') AS origin FROM range(0, 30, 1, 1)");
         Path shard = parcels.resolve("origin=sin");
         Path elsewhere = Files.move(shard, trial.lake.root().resolve("unmounted"));
         refused("SELECT count(*) FROM parquet.`" + parcels + "`", "sees nothing in");
@@ -131,13 +139,10 @@ record Refusals(Trial trial, Analyst analyst) {
 
     private void namesThatStayAbroad() {
         Path visits = trial.lake.root().resolve("visits");
-        String table = "CREATE TABLE visits USING parquet %s LOCATION '" + visits + "'";
-        trial.reference.rows(
-                table.formatted("PARTITIONED BY (origin, who)") + " AS SELECT 1 AS id, 'iad' AS origin, 'ada' AS who");
         String stay = "visits-iad may reach only [iad]";
         refused("SELECT count(*) FROM parquet.`" + visits + "`", stay);
         refused(Cells.INPUT_FILES.of("SELECT * FROM parquet.`" + visits + "`"), stay);
-        refused(table.formatted(""), stay);
+        refused("CREATE TABLE visits USING parquet LOCATION '" + visits + "'", stay);
     }
 
     private void restrictedBuckets() {

@@ -15,6 +15,9 @@ record Safety(Trial trial) {
         Map<String, String> settings = Refusals.settings(trial.lake);
         settings.put("spark.tollgate.targetSeconds", "0.01");
         settings.putAll(UnplannedReads.settings(trial));
+        // Only a restricted folder that exists when a process starts can be hidden from it.
+        Refusals.writeTables(trial);
+        UnplannedReads.writeTables(trial);
         Analyst analyst = trial.placed(settings);
         new SameResults(trial, analyst).run();
         new UnplannedReads(trial, analyst).run();

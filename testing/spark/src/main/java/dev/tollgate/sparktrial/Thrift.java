@@ -15,30 +15,12 @@ import java.util.Map;
 /** Logs in to a real Thrift server as two users. That takes a whole distribution of Spark, which Maven does not have. */
 record Thrift(Trial trial, Path distribution) {
     void run() throws Exception {
-        int port = Ports.free();
         Map<String, String> settings = trial.spark.settings(trial.estate.settings(trial.spark::host));
         settings.putAll(Processes.UNTIMED);
         settings.put("spark.ui.enabled", "false");
         Path token = Files.writeString(trial.processes.folder.resolve("token"), "for-all-tenants");
         settings.put("spark.tollgate.tokenFile", token.toString());
-        List<Object> arguments = new ArrayList<>(List.of(
-                "-cp",
-                classPath(),
-                "-Dhive.server2.thrift.bind.host=127.0.0.1",
-                "-Dhive.server2.thrift.port=" + port,
-                "-Dhive.server2.enable.doAs=false",
-                "-Dhive.exec.scratchdir=" + trial.processes.folder.resolve("hive")));
-        settings.forEach((key, value) -> arguments.add("-D" + key + "=" + value));
-        arguments.add("org.apache.spark.sql.hive.thriftserver.HiveThriftServer2");
-        trial.processes.start(trial.processes.java(
-                "thrift", Lake.readOnly(trial.lake.copied()), trial.spark.host(Lake.HOME), arguments));
-        Processes.await("the Thrift server", () -> {
-            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
-                return socket.isConnected();
-            } catch (IOException notYet) {
-                return false;
-            }
-        });
+        int port = start("thrift", settings);
         for (String user : List.of("alice", "bob")) {
             String sql = String.join(
                     "; ",
@@ -70,6 +52,43 @@ record Thrift(Trial trial, Path distribution) {
                                 == reads.size()
                         && !printed.contains(Files.readString(token)),
                 "a user's code was not refused");
+        refusedInShadowMode("shadow", settings, reads.get(0));
+        settings.put("spark.tollgate.tenant", "dashboards");
+        refusedInShadowMode("shadow-with-tenant", settings, reads.get(0));
+    }
+
+    private void refusedInShadowMode(String name, Map<String, String> enforcing, String read) throws Exception {
+        Map<String, String> settings = new HashMap<>(enforcing);
+        settings.putAll(Map.of("spark.tollgate.mode", "shadow", "spark.master", "local"));
+        trial.checks.that(
+                beeline(start(name, settings) + "/", "mallory", List.of(read))
+                        .contains("could read this server's token"),
+                "a user's code was not refused in " + name);
+    }
+
+    /** Returns its port. */
+    private int start(String name, Map<String, String> settings) throws Exception {
+        int port = Ports.free();
+        List<Object> arguments = new ArrayList<>(List.of(
+                "-cp",
+                classPath(),
+                "-Dhive.server2.thrift.bind.host=127.0.0.1",
+                "-Dhive.server2.thrift.port=" + port,
+                "-Dderby.system.home=" + trial.processes.folder.resolve(name + "-derby"),
+                "-Dhive.server2.enable.doAs=false",
+                "-Dhive.exec.scratchdir=" + trial.processes.folder.resolve(name + "-hive")));
+        settings.forEach((key, value) -> arguments.add("-D" + key + "=" + value));
+        arguments.add("org.apache.spark.sql.hive.thriftserver.HiveThriftServer2");
+        trial.processes.start(
+                trial.processes.java(name, Lake.readOnly(trial.lake.copied()), trial.spark.host(Lake.HOME), arguments));
+        Processes.await("the Thrift server", () -> {
+            try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+                return socket.isConnected();
+            } catch (IOException notYet) {
+                return false;
+            }
+        });
+        return port;
     }
 
     /** The JDBC driver cannot send this, so it takes Hive's own Thrift client, which only the distribution has. */

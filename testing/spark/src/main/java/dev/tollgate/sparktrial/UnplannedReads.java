@@ -16,6 +16,8 @@ import org.apache.spark.SparkEnv;
 /** Listings, schema inference and RDDs read files without a plan. The wards stay at sin, and the rotas at fra. */
 record UnplannedReads(Trial trial, Analyst analyst) {
     private static final String SIN_HOST = "spark.trial.sinHost";
+    private static final String WARDS = "wards/origin=sin/";
+    private static final String ROTAS = "rotas/origin=fra/";
 
     /** More folders than Spark lists without a job. */
     private static final int BEDS = 40;
@@ -48,13 +50,23 @@ record UnplannedReads(Trial trial, Analyst analyst) {
         return settings;
     }
 
-    void run() throws IOException {
-        write("parquet", wards("beds"), "PARTITIONED BY (bed)", "id, int(id) AS bed FROM range(0, " + BEDS + ", 1, 1)");
+    static void writeTables(Trial trial) {
+        write(
+                trial,
+                "parquet",
+                WARDS + "beds",
+                "PARTITIONED BY (bed)",
+                "id, int(id) AS bed FROM range(0, " + BEDS + ", 1, 1)");
         for (String format : List.of("orc", "csv", "json")) {
-            write(format, wards(format), "", "id FROM range(0, 6, 1, 3)");
-            write(format, rotas(format), "", "id FROM range(0, 6, 1, 3)");
+            write(trial, format, WARDS + format, "", "id FROM range(0, 6, 1, 3)");
+            write(trial, format, ROTAS + format, "", "id FROM range(0, 6, 1, 3)");
         }
-        write("csv", folder("written/open"), "", "id FROM range(0, 6, 1, 3)");
+        write(trial, "parquet", WARDS + "wide", "", "id, 'x' AS extra FROM range(0, 6, 1, 3)");
+        write(trial, "parquet", ROTAS + "wide", "", "id, 1.5 AS other FROM range(0, 6, 1, 3)");
+        write(trial, "csv", "written/open", "", "id FROM range(0, 6, 1, 3)");
+    }
+
+    void run() throws IOException {
         listings();
         footers();
         readsOnTheDriver();
@@ -77,8 +89,6 @@ record UnplannedReads(Trial trial, Analyst analyst) {
     }
 
     private void footers() {
-        write("parquet", wards("wide"), "", "id, 'x' AS extra FROM range(0, 6, 1, 3)");
-        write("parquet", rotas("wide"), "", "id, 1.5 AS other FROM range(0, 6, 1, 3)");
         onBoth("CREATE TEMPORARY VIEW merged USING parquet OPTIONS (mergeSchema true, recursiveFileLookup true, path '"
                 + folder("{wards,rotas}/*/wide") + "')");
         same("DESCRIBE merged");
@@ -128,7 +138,8 @@ record UnplannedReads(Trial trial, Analyst analyst) {
         });
     }
 
-    private void write(String format, String path, String layout, String rows) {
+    private static void write(Trial trial, String format, String table, String layout, String rows) {
+        Path path = trial.lake.root().resolve(table);
         trial.reference.rows("CREATE TABLE made_" + Integer.toHexString(path.hashCode()) + " USING " + format + " "
                 + layout + " LOCATION '" + path + "' AS SELECT " + rows);
     }
@@ -151,11 +162,11 @@ record UnplannedReads(Trial trial, Analyst analyst) {
     }
 
     private String wards(String table) {
-        return folder("wards/origin=sin/" + table);
+        return folder(WARDS + table);
     }
 
     private String rotas(String table) {
-        return folder("rotas/origin=fra/" + table);
+        return folder(ROTAS + table);
     }
 
     private String folder(String path) {

@@ -87,14 +87,13 @@ public final class Guests {
 
     private Guests() {}
 
-    /** With one tenant for all statements, the token need be good for no other. */
+    /** A token for the one tenant of all statements gives its users nothing new. */
     static boolean arePossible(Settings settings) {
-        return settings.tenant() == null && settings.credentials().tokenFile() != null;
+        return settings.sharesToken();
     }
 
     static boolean sentThis(Settings settings) {
-        return arePossible(settings)
-                && !CurrentUserContext.getCurrentUserOrEmpty().isEmpty();
+        return !CurrentUserContext.getCurrentUserOrEmpty().isEmpty() && arePossible(settings);
     }
 
     public static void addTo(SparkSessionExtensions extensions, Settings settings) {

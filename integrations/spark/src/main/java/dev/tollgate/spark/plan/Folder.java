@@ -50,7 +50,7 @@ public record Folder(
     }
 
     /** Whether the driver's path leads to a copy that can lag. */
-    boolean isSecondary() {
+    public boolean isSecondary() {
         return primary != null && !primary.equals(path);
     }
 
@@ -59,7 +59,7 @@ public record Folder(
         return Stream.concat(Stream.of(path), Stream.ofNullable(primary)).distinct();
     }
 
-    Path inPrimary(Path own) {
+    public Path inPrimary(Path own) {
         return new Path(primary + normal(own).substring(path.length()));
     }
 

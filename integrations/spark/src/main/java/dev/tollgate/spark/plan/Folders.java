@@ -199,7 +199,7 @@ public record Folders(List<Folder> all, String home) {
 
     /**
      * Refuses an RDD that would list a folder with a copy elsewhere, since it would find no rows in a copy that is out of sight.
-     * A file that is given by its name is read, or else its RDD fails.
+     * A file of the primary copy that is given by its name is read, or else its RDD fails.
      */
     public void checkRddPath(Path pattern, Configuration conf) {
         Buckets.checkRdd(pattern);
@@ -211,6 +211,11 @@ public record Folders(List<Folder> all, String home) {
                         + " Name each file, or read them with a DataFrame and take its RDD.");
             }
             new PrimaryCopies(this, conf).checkNow(List.of(pattern));
+            if (folder.isSecondary()) {
+                throw new PlacementException("An RDD of " + pattern + " would read a copy that can lag behind "
+                        + folder.primary() + ", and only a scan compares their bytes."
+                        + " Read it with a DataFrame, give the schema, and take its RDD.");
+            }
         }
     }
 

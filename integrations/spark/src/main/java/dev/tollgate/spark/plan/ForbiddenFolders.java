@@ -1,14 +1,12 @@
 package dev.tollgate.spark.plan;
 
-import dev.tollgate.spark.PlacementException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.net.UnknownHostException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Optional;
-import org.apache.commons.lang3.exception.ExceptionUtils;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -23,40 +21,37 @@ import org.apache.hadoop.security.AccessControlException;
  * @param sites those that this process's host belongs to. With none, every restricted folder is forbidden.
  */
 public record ForbiddenFolders(Folders folders, Configuration conf, List<String> sites) {
-    public void check() {
-        for (Folder folder : folders.all()) {
-            Residency rows = Residency.of(folder);
-            if (!mayHave(rows)) {
-                folder.paths().forEach(path -> check(rows, new Path(path)));
-            }
-        }
+    public Stream<PathCheck> checks() {
+        return folders.all().stream()
+                .filter(folder -> !mayHave(Residency.of(folder)))
+                .flatMap(folder -> folder.paths()
+                        .map(path -> new PathCheck(
+                                path,
+                                "read " + path + ", which is restricted",
+                                false,
+                                () -> breach(Residency.of(folder), new Path(path)))));
     }
 
     private boolean mayHave(Residency rows) {
         return rows.isAnywhere() || (!sites.isEmpty() && rows.allowsAll(sites));
     }
 
-    private void check(Residency rows, Path top) {
+    private Optional<String> breach(Residency rows, Path top) throws IOException {
         // Files' names hold the values of partition columns, which may leave as a group's keys may.
         boolean mayList = mayHave(rows.ofAggregates());
         try {
             FileSystem files = top.getFileSystem(conf);
             if (mayList && canOpenFirst(files, top).orElse(false)) {
-                throw refusal(rows, "read " + top + ". Let the driver only list it, and hide it from executors there.");
+                return refusal(
+                        rows, "read " + top + ". Let the driver only list it, and hide it from executors there.");
             }
             if (!mayList && files.listStatusIterator(top).hasNext()) {
-                throw refusal(rows, "see into " + top + ". Unmount it there, or take away Spark's right to it.");
+                return refusal(rows, "see into " + top + ". Unmount it there, or take away Spark's right to it.");
             }
         } catch (FileNotFoundException | AccessControlException | AccessDeniedException closed) {
             // That is as it should be.
-        } catch (IOException | IllegalArgumentException fault) {
-            if (ExceptionUtils.indexOfType(fault, UnknownHostException.class) < 0) {
-                throw new PlacementException(
-                        rows + " Tollgate cannot tell whether this process could read " + top
-                                + ". Mend this, and start again: " + fault,
-                        fault);
-            }
         }
+        return Optional.empty();
     }
 
     /** Empty if there is no file of rows. Iceberg's metadata counts as aggregates, and the driver must read it. */
@@ -93,8 +88,8 @@ public record ForbiddenFolders(Folders folders, Configuration conf, List<String>
         }
     }
 
-    private PlacementException refusal(Residency rows, String what) {
-        return new PlacementException(rows + " This process is at " + (sites.isEmpty() ? "no known site" : sites)
+    private Optional<String> refusal(Residency rows, String what) {
+        return Optional.of(rows + " This process is at " + (sites.isEmpty() ? "no known site" : sites)
                 + ", and a program's own code could " + what);
     }
 }

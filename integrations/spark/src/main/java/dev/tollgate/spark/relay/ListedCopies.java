@@ -86,7 +86,12 @@ public record ListedCopies(Function<String, RelayClient> relays, String home, St
 
     private Copy listed(Folder folder, Path file) {
         try {
-            return listed(folder, file.getFileSystem(conf).getFileStatus(file), identity(file));
+            List<String> sites = folder.sites().contains(home) ? List.of(home) : likeliestFirst(folder);
+            Copy own = identify(folder, file, file, sites);
+            if (folder.isSecondary()) {
+                checkPrimary(folder, file, own);
+            }
+            return own;
         } catch (IOException fault) {
             throw new PlacementException(
                     "The driver listed " + file + ", but cannot find it now. Run REFRESH TABLE. " + fault.getMessage(),
@@ -94,18 +99,35 @@ public record ListedCopies(Function<String, RelayClient> relays, String home, St
         }
     }
 
-    /** Unless one copy proves to be the very file that the driver sees, all that could be must agree. */
-    private Copy listed(Folder folder, FileStatus seen, @Nullable String identity) {
-        List<String> sites = folder.sites().contains(home)
-                ? List.of(home)
-                : folder.sites().stream()
-                        .sorted(Comparator.comparing(site -> !site.equals(reader)))
-                        .toList();
+    /** A copy that lags can have the primary's length and time, as after {@code tar --mtime}, so only digests tell. */
+    private void checkPrimary(Folder folder, Path file, Copy own) throws IOException {
+        Path primary = folder.inPrimary(file);
+        if (own.identity() != null && own.identity().equals(identity(primary))) {
+            return;
+        }
+        if (!Copy.nameSameBytes(
+                own.etag(),
+                identify(folder, file, primary, likeliestFirst(folder)).etag())) {
+            throw new PlacementException("The driver's " + file + " has other bytes than its primary copy, " + primary
+                    + "." + ListedFilesRdd.CURE);
+        }
+    }
+
+    private List<String> likeliestFirst(Folder folder) {
+        return folder.sites().stream()
+                .sorted(Comparator.comparing(site -> !site.equals(reader)))
+                .toList();
+    }
+
+    /** The copy of a file that the driver sees at {@code mounted}. Unless one proves to be that very file, all that could be must agree. */
+    private Copy identify(Folder folder, Path file, Path mounted, List<String> sites) throws IOException {
+        FileStatus seen = mounted.getFileSystem(conf).getFileStatus(mounted);
+        String identity = identity(mounted);
         List<Copy> alike = new ArrayList<>();
         Exception unanswered = null;
         for (String site : sites) {
             try {
-                Copy copy = at(site, folder, seen.getPath()).copy();
+                Copy copy = at(site, folder, file).copy();
                 if (copy.size() == seen.getLen() && copy.modifiedMs() == seen.getModificationTime()) {
                     if (identity != null && identity.equals(copy.identity())) {
                         return copy;

@@ -1,7 +1,6 @@
 package dev.tollgate.spark.run;
 
 import dev.tollgate.client.BlockingClient;
-import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.model.CapacityView;
@@ -88,14 +87,10 @@ public final class Application extends SparkListener {
             if (!settings.shadow()) {
                 Files.createDirectories(scratch);
             }
-            ClientOptions options = ClientOptions.of(settings.urls());
-            if (credentials.tokenFile() != null) {
-                options = options.withTokenFile(Path.of(credentials.tokenFile()));
-            }
-            client = TollgateClient.connect(
-                    options.withAuthority(credentials.caFile() == null ? null : Path.of(credentials.caFile()))
-                            .withFollowSpeeds(true)
-                            .withPatience(PATIENCE.minus(BETWEEN_PROBES)));
+            client = TollgateClient.connect(credentials
+                    .clientOptions(settings.urls())
+                    .withFollowSpeeds(true)
+                    .withPatience(PATIENCE.minus(BETWEEN_PROBES)));
         } catch (IOException fault) {
             throw new PlacementException("Tollgate's extension cannot start: " + fault, fault);
         }

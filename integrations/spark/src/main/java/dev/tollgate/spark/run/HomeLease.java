@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Cores at the driver's site, for jobs that are no part of a plan: a write's, and those of an RDD. They stop if it is lost. */
 public final class HomeLease {
-    static final String CANCELLED_BY = "by Tollgate";
+    public static final String CANCELLED_BY = "by Tollgate";
 
     /** As for a step of a plan. */
     private static final int PARTS_OF_A_SITE = 4;

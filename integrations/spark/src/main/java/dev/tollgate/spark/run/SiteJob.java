@@ -240,12 +240,13 @@ final class SiteJob {
         return slice == null ? scan : RowsExec.of(scan, new SliceRdd(execute(scan), slice));
     }
 
-    /** The scan as it is, if it reads the only copy, or all of the driver's. */
+    /** The scan as it is, if it reads the only copy, or all of the driver's where that is the primary. */
     private SparkPlan checked(FileSourceScanExec scan, List<Read> together) {
         boolean atHome = pin.site().name().equals(statement.application.settings.home());
         boolean copied = relays(together).keySet().stream().anyMatch(Folder::hasCopies);
         boolean whole = together.stream().allMatch(read -> read.slice() == null);
-        if (isLocal(together) && (!copied || (atHome && whole))) {
+        boolean mayLag = relays(together).keySet().stream().anyMatch(Folder::isSecondary);
+        if (isLocal(together) && (!copied || (atHome && whole && !mayLag))) {
             return scan;
         }
         Map<String, List<ListedFilesRdd.Wanted>> wanted = new HashMap<>();

@@ -1,5 +1,6 @@
 package dev.tollgate.spark.settings;
 
+import dev.tollgate.client.ClientOptions;
 import dev.tollgate.client.Trust;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.spark.PlacementException;
@@ -7,9 +8,11 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
@@ -26,6 +29,12 @@ public record Credentials(
 
     private @Nullable String token() throws IOException {
         return tokenFile == null ? null : Files.readString(Path.of(tokenFile)).strip();
+    }
+
+    public ClientOptions clientOptions(List<URI> urls) throws IOException {
+        ClientOptions options = ClientOptions.of(urls);
+        return (tokenFile == null ? options : options.withTokenFile(Path.of(tokenFile)))
+                .withAuthority(caFile == null ? null : Path.of(caFile));
     }
 
     public void addTo(HttpURLConnection connection) throws IOException {

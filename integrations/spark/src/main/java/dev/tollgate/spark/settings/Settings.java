@@ -88,8 +88,8 @@ public record Settings(
                     null));
         }
         Settings settings = new Settings(
-                words(reader.required("url")).stream().map(URI::create).toList(),
-                new Credentials(reader.optional("tokenFile"), reader.optional("caFile")),
+                urls(reader),
+                credentials(reader),
                 reader.required("driverSite"),
                 sites,
                 relays,
@@ -104,6 +104,19 @@ public record Settings(
         reader.refuseUnread();
         settings.checkAgreement(conf);
         return settings;
+    }
+
+    static List<URI> urls(SettingsReader reader) {
+        return words(reader.required("url")).stream().map(URI::create).toList();
+    }
+
+    static Credentials credentials(SettingsReader reader) {
+        return new Credentials(reader.optional("tokenFile"), reader.optional("caFile"));
+    }
+
+    /** Whether whoever read the token could act for others than {@code tenant}. It may ask the cluster. */
+    public boolean sharesToken() {
+        return credentials.tokenFile() != null && (tenant == null || !TokenScope.isForAlone(tenant, urls, credentials));
     }
 
     /** No default would be safe: only the operator knows which copy is written first. */

@@ -16,15 +16,15 @@ import org.apache.spark.sql.catalyst.rules.Rule;
  */
 public final class SharedToken {
     private static final String INTERCEPTORS = "spark.connect.grpc.interceptor.classes";
-    private static final String CURE = " Set " + PREFIX + "tenant, and give the server a token for that tenant alone.";
+    private static final String CURE = " Set " + PREFIX + "tenant, and give the server a token for that tenant alone."
+            + " Tollgate must be up to confirm that.";
 
     private SharedToken() {}
 
-    /** It reads no other setting, since shadow mode goes on with wrong ones. */
-    public static void guard(SparkSessionExtensions extensions, SparkConf conf) {
-        SettingsReader reader = new SettingsReader(conf);
-        if (reader.optional("tokenFile") == null || reader.optional("tenant") != null) {
-            return;
+    /** Returns whether the token needs guards. It reads only the token's settings, since shadow mode goes on with wrong ones. */
+    public static boolean guard(SparkSessionExtensions extensions, SparkConf conf) {
+        if (!isShared(conf)) {
+            return false;
         }
         if (ConnectSessions.serverHasStarted()) {
             throw connectRefusal();
@@ -32,7 +32,20 @@ public final class SharedToken {
         conf.set(INTERCEPTORS, NoConnectServer.class.getName());
         KeptFromHive.install();
         if (Settings.isShadow(conf)) {
-            extensions.injectHintResolutionRule(session -> new NoGuests());
+            extensions.injectHintResolutionRule(session -> new NoGuests(conf));
+        }
+        return true;
+    }
+
+    private static boolean isShared(SparkConf conf) {
+        SettingsReader reader = new SettingsReader(conf);
+        Credentials credentials = Settings.credentials(reader);
+        String tenant = reader.optional("tenant");
+        try {
+            return credentials.tokenFile() != null
+                    && (tenant == null || !TokenScope.isForAlone(tenant, Settings.urls(reader), credentials));
+        } catch (PlacementException | IllegalArgumentException wrongUrl) {
+            return true;
         }
     }
 
@@ -51,9 +64,15 @@ public final class SharedToken {
 
     /** Shadow mode checks no statement before it runs. */
     private static final class NoGuests extends Rule<LogicalPlan> {
+        private final SparkConf conf;
+
+        NoGuests(SparkConf conf) {
+            this.conf = conf;
+        }
+
         @Override
         public LogicalPlan apply(LogicalPlan plan) {
-            if (!CurrentUserContext.getCurrentUserOrEmpty().isEmpty()) {
+            if (!CurrentUserContext.getCurrentUserOrEmpty().isEmpty() && isShared(conf)) {
                 throw new PlacementException(
                         "In shadow mode, a user's code could read this server's token, which acts for"
                                 + " every tenant." + CURE);

@@ -1,14 +1,18 @@
 package dev.tollgate.spark.write;
 
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.run.HomeLease;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.function.Consumer;
+import org.apache.spark.SparkException;
 import org.apache.spark.sql.Dataset;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SQLContext;
 import org.apache.spark.sql.SaveMode;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.catalyst.catalog.CatalogTable;
+import org.apache.spark.sql.connector.write.V1Write;
 import org.apache.spark.sql.execution.SparkPlan;
 import org.apache.spark.sql.execution.command.CreateDataSourceTableAsSelectCommand;
 import org.apache.spark.sql.execution.command.ExecutedCommandExec;
@@ -17,6 +21,8 @@ import org.apache.spark.sql.execution.datasources.SaveIntoDataSourceCommand;
 import org.apache.spark.sql.execution.datasources.jdbc.JdbcOptionsInWrite;
 import org.apache.spark.sql.execution.datasources.jdbc.JdbcRelationProvider;
 import org.apache.spark.sql.execution.datasources.jdbc.JdbcUtils;
+import org.apache.spark.sql.execution.datasources.v2.AppendDataExecV1;
+import org.apache.spark.sql.execution.datasources.v2.jdbc.JDBCTable;
 import org.apache.spark.sql.jdbc.JdbcDialects;
 import org.apache.spark.sql.sources.BaseRelation;
 import org.apache.spark.sql.types.StructType;
@@ -39,6 +45,11 @@ public final class JdbcAppend extends JdbcRelationProvider {
             return new ExecutedCommandExec(
                     save.copy(writtenByThis(save.table()), save.mode(), save.query(), save.outputColumnNames()));
         }
+        if (command instanceof AppendDataExecV1 append && append.table() instanceof JDBCTable) {
+            V1Write whole = () -> (rows, overwrite) -> inOneTransaction(
+                    rows, all -> append.write().toInsertableRelation().insert(all, overwrite));
+            return append.copy(append.table(), append.plan(), append.refreshCache(), whole);
+        }
         return command;
     }
 
@@ -49,8 +60,26 @@ public final class JdbcAppend extends JdbcRelationProvider {
             throw Destinations.changesFirst("A write to a new table of jdbc");
         }
         boolean caseSensitive = context.sparkSession().sessionState().conf().caseSensitiveAnalysis();
-        JdbcUtils.saveTable(rows, requireTable(options), caseSensitive, new JdbcOptionsInWrite(options));
+        Option<StructType> columns = requireTable(options);
+        inOneTransaction(
+                rows, all -> JdbcUtils.saveTable(all, columns, caseSensitive, new JdbcOptionsInWrite(options)));
         return createRelation(context, options);
+    }
+
+    /** Spark commits each partition by itself, so a lost lease would leave those that had ended. */
+    private static void inOneTransaction(Dataset<Row> rows, Consumer<Dataset<Row>> save) {
+        try {
+            save.accept(rows.coalesce(1));
+        } catch (Exception fault) {
+            if (fault instanceof SparkException
+                    && String.valueOf(fault.getMessage()).contains(HomeLease.CANCELLED_BY)) {
+                throw new PlacementException(
+                        fault.getMessage() + " The append is one transaction, which is rolled back unless it was"
+                                + " already ending. Look at the table before you run it again.",
+                        fault);
+            }
+            throw fault;
+        }
     }
 
     /** Returns its columns, if the database tells them. */

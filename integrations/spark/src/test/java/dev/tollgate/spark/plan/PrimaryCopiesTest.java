@@ -102,6 +102,12 @@ class PrimaryCopiesTest {
     }
 
     @Test
+    void anRddMayNotReadACopyThatCanLag() {
+        assertThatThrownBy(() -> folders.checkRddPath(path("own/t/day=1/rows.csv"), new Configuration()))
+                .hasMessageContaining("only a scan compares their bytes");
+    }
+
+    @Test
     void aFileThatThePrimaryHasChangedOrDeletedIsRefused() throws IOException {
         Path file = primary.resolve("t/day=1/rows.csv");
         Files.setLastModifiedTime(file, FileTime.fromMillis(0));

@@ -104,14 +104,31 @@ class ReadOnlyCopiesTest {
     void aFolderWithOneCopyMayBeWritable() {
         var folders = new Folders(List.of(new Folder("one", "file:" + lake + "/", List.of("sin"), null, false)), "fra");
 
-        assertThatCode(() -> new ReadOnlyCopies(folders, new Configuration()).check(folder -> true))
+        assertThatCode(() -> new ReadOnlyCopies(folders, new Configuration())
+                        .checks(folder -> true)
+                        .forEach(PathCheck::require))
+                .doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"file:", "store://open"})
+    void aWritablePrimaryIsRefusedBesideAReadOnlyCopy(String store) {
+        assertThatThrownBy(() -> check("store://s3" + lake, store + lake, true))
+                .hasMessageContaining(store + lake + "/ is kept at [iad, sin], and this process could change");
+        assertThatCode(() -> check("store://s3" + lake, store + lake + "/unmounted", true))
                 .doesNotThrowAnyException();
     }
 
     private static void check(String path, boolean expected) {
+        check(path, path, expected);
+    }
+
+    private static void check(String path, String primary, boolean expected) {
         Configuration conf = new Configuration();
         conf.setClass("fs.store.impl", Store.class, FileSystem.class);
-        Folder copied = new Folder("copied", path + "/", List.of("iad", "sin"), null, false);
-        new ReadOnlyCopies(new Folders(List.of(copied), "fra"), conf).check(folder -> expected);
+        Folder copied = new Folder("copied", path + "/", List.of("iad", "sin"), null, false, primary + "/", null);
+        new ReadOnlyCopies(new Folders(List.of(copied), "fra"), conf)
+                .checks(folder -> expected)
+                .forEach(PathCheck::require);
     }
 }

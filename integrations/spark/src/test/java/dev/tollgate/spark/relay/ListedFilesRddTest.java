@@ -110,6 +110,20 @@ class ListedFilesRddTest {
         assertThatThrownBy(() -> prices(Map.of())).hasMessageContaining("cannot tell which version");
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void theDriversCopyIsRefusedIfThePrimaryHasOtherBytesOfEqualTimeAndLength(boolean inodes) throws IOException {
+        folder = new Folder(folder.name(), folder.path(), folder.sites(), null, false, "file:" + relays + "/", null);
+        readingSite.knowsInodes = inodes;
+        assertThat(prices(Map.of()).collect()).containsExactly(1);
+
+        write(relays, 7, FIRST_MS + 1);
+        assertThatThrownBy(() -> prices(Map.of())).hasMessageContaining("Bring the folder's copies up to date");
+
+        write(drivers, 7, FIRST_MS + 1);
+        assertThat(prices(Map.of()).collect()).containsExactly(7);
+    }
+
     @Test
     void aFolderWithOneCopyAsksForNoDigest() {
         folder = new Folder(folder.name(), folder.path(), List.of("sin"), null, false);
