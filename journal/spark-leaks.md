@@ -72,4 +72,4 @@ replaces the process's properties by ones that refuse a write from Hive's sessio
 
 **Shadow mode** checked nothing, and held the same token. It cannot refuse just some statements without its checks of paths, so with such a token it refuses every user who logged in.
 
-Nothing checks that the token of a server with a `tenant` is for that tenant alone.
+A server with a `tenant` [asks whether its token is for that tenant alone](bugs/bug-MA5-tenant-setting-drops-the-tokens-guards.md).

@@ -8,6 +8,6 @@ A reviewer that was a model found it by reading. The test showed it: with the se
 
 **Fix.** A folder with copies [names its primary](../spark-leaks.md#the-primary-copy), and the driver compares Spark's list with it before each scan.
 
-**Limits.** The comparison is by name, length and time, so a change that keeps all three is missed. Delta's log is compared when the scan is cut, so a DataFrame that was planned earlier keeps its snapshot, as in plain Spark.
+**Limits.** A change that keeps name, length and time was missed until [MA10](bug-MA10-stale-copy-of-equal-length-and-time.md). Delta's log is compared when the scan is cut, so a DataFrame that was planned earlier keeps its snapshot, as in plain Spark.
 
 **Test.** `PrimaryCopiesTest`, and `SettingsTest.aFolderWithCopiesNamesItsPrimary`.

@@ -125,8 +125,31 @@ class ForbiddenFoldersTest {
         assertThatThrownBy(() -> check("store://blind", true, "fra")).hasMessageContaining("could read");
     }
 
+    @Test
+    @KnownBug("MA8")
+    void aProgramDoesNotDeleteAFileThatIsKeptAtAnotherSite() throws IOException {
+        SparkConf conf = settingsAtFra(wards).set("spark.sql.extensions", TollgateExtension.class.getName());
+        conf.remove("spark.tollgate.folder.wards.allowedSites");
+        try (SparkSession spark =
+                SparkSession.builder().master("local").config(conf).create()) {
+            FileSystem.get(spark.sparkContext().hadoopConfiguration())
+                    .delete(new org.apache.hadoop.fs.Path(file.toUri()), false);
+        } catch (PlacementException refused) {
+            // Either the start or the call may be.
+        }
+
+        assertThat(file).exists();
+    }
+
     private SparkSession startAtFra(Path restricted) {
-        SparkConf conf = LocalSpark.settings(lake)
+        return SparkSession.builder()
+                .master("local")
+                .config(settingsAtFra(restricted))
+                .create();
+    }
+
+    private SparkConf settingsAtFra(Path restricted) {
+        return LocalSpark.settings(lake)
                 .set("spark.plugins", TollgatePlugin.class.getName())
                 .set("spark.ui.enabled", "false")
                 .set("spark.driver.host", "127.0.0.1")
@@ -134,7 +157,6 @@ class ForbiddenFoldersTest {
                 .set("spark.tollgate.folder.wards.path", restricted.toString())
                 .set("spark.tollgate.folder.wards.sites", "sin")
                 .set("spark.tollgate.folder.wards.allowedSites", "sin");
-        return SparkSession.builder().master("local").config(conf).create();
     }
 
     @Test

@@ -74,7 +74,7 @@ public final class JdbcAppend extends JdbcRelationProvider {
             if (fault instanceof SparkException
                     && String.valueOf(fault.getMessage()).contains(HomeLease.CANCELLED_BY)) {
                 throw new PlacementException(
-                        fault.getMessage() + " The append is one transaction, which is rolled back unless it was"
+                        fault.getMessage() + " The append is rolled back, unless it had no transaction or was"
                                 + " already ending. Look at the table before you run it again.",
                         fault);
             }

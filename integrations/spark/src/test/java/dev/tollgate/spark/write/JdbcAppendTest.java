@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.spark.LocalSpark;
 import dev.tollgate.spark.run.HomeLease;
+import dev.tollgate.testing.KnownBug;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -27,6 +28,7 @@ import org.apache.spark.sql.types.DataTypes;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -86,6 +88,22 @@ class JdbcAppendTest {
 
         append(way, "id");
         assertThat(rows()).isEqualTo(ROWS);
+    }
+
+    /** Kafka's sink has no transactions either. */
+    @Test
+    @KnownBug("NEW5201")
+    void anAppendWithoutATransactionThatIsStoppedLeavesNoRows() throws SQLException {
+        var append = spark.range(0, ROWS, 1, 3)
+                .selectExpr("stop_in_last(id) AS id")
+                .write()
+                .mode("append")
+                .option("isolationLevel", "NONE")
+                .option("batchsize", 1);
+        assertThatThrownBy(() -> append.jdbc(url, "orders", new Properties())).isNotNull();
+        spark.range(1).collectAsList();
+
+        assertThat(rows()).isZero();
     }
 
     private void append(String way, String column) {
