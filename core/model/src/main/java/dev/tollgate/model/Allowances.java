@@ -1,5 +1,6 @@
 package dev.tollgate.model;
 
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * relay's claim pays for. The cell that bills a margin and the relay that enforces it both count by this.
  */
 public final class Allowances {
+    /** By this a relay's claim says that it keeps to {@link Prices}. Older nodes would refuse a new field, and ignore a header. */
+    public static final String COUNTS_MONEY_HEADER = "Tollgate-Counts-Money";
+
     /** Declared sizes are estimates, and files do not divide evenly among routes. */
     private static final double FACTOR = 1.25;
 
@@ -27,10 +31,27 @@ public final class Allowances {
      * @param margin from 0 to 1, the share of the margin that the query's caps and budgets could pay for
      * @param usd what that added to the bill
      * @param provisional true below {@link Capability#CLAIMED_ALLOWANCES}, where nothing is logged or billed
+     * @param prices null unless the relay counts money, at {@link Capability#PRICED_ALLOWANCES}
      */
-    public record Grant(double margin, double usd, boolean provisional) {
+    public record Grant(double margin, double usd, boolean provisional, @Nullable Prices prices) {
         public static final Grant FREE = new Grant(1, 0, false);
         public static final Grant PROVISIONAL = new Grant(1, 0, true);
+
+        public Grant(double margin, double usd, boolean provisional) {
+            this(margin, usd, provisional, null);
+        }
+    }
+
+    /**
+     * What a relay needs to move a site's paid bytes from one route to another.
+     *
+     * @param usdPerByte by link
+     * @param paidUsd for the declared bytes and the margin that was won, at these prices
+     */
+    public record Prices(Map<String, Double> usdPerByte, double paidUsd) {
+        public double usdPerByteOf(Collection<String> links) {
+            return links.stream().mapToDouble(link -> usdPerByte.getOrDefault(link, 0.0)).sum();
+        }
     }
 
     /**
@@ -49,6 +70,11 @@ public final class Allowances {
             return declared + margin * (carried * FACTOR + SLACK_BYTES - declared);
         }
 
+        /** Without the room for a file that is the whole transfer. */
+        public Limit ofItsShare() {
+            return new Limit(declared, declared);
+        }
+
         private Limit plus(Limit more) {
             return new Limit(declared + more.declared, carried + more.carried);
         }
@@ -60,7 +86,6 @@ public final class Allowances {
     private final Map<String, Limit> bySite = new HashMap<>();
     private final Map<String, Map<String, Limit>> bySiteAndLink = new HashMap<>();
     private final Map<String, Limit> byLink = new HashMap<>();
-    private final Map<String, Map<List<String>, Double>> bytesBySiteAndRoute = new HashMap<>();
     private final double scale;
 
     /** One byte stands for {@code scale}. */
@@ -76,6 +101,16 @@ public final class Allowances {
         });
     }
 
+    /**
+     * As they are billed to a relay that counts money: each link's share and its margin. Any other relay may fill the main route
+     * to its limit with no further claim, and so pays for that at once.
+     */
+    public static Allowances ofShares(Query query, Placement placement, double scale) {
+        Allowances allowances = new Allowances(query, placement, scale);
+        allowances.bySiteAndLink.values().forEach(links -> links.replaceAll((link, limit) -> limit.ofItsShare()));
+        return allowances;
+    }
+
     /** What may reach that site from others. */
     public Limit atSite(String site) {
         return bySite.getOrDefault(site, Limit.NONE);
@@ -84,13 +119,6 @@ public final class Allowances {
     /** By link, what may cross it on the way to that site. */
     public Map<String, Limit> linksTo(String site) {
         return bySiteAndLink.getOrDefault(site, Map.of());
-    }
-
-    /** By route from another site, its share of the bytes that were declared for that site. */
-    public Map<List<String>, Double> sharesAt(String site) {
-        Map<List<String>, Double> shares = new HashMap<>(bytesBySiteAndRoute.getOrDefault(site, Map.of()));
-        shares.replaceAll((route, bytes) -> bytes > 0 ? bytes / atSite(site).declared : 0);
-        return shares;
     }
 
     /** What so many bytes on each link cost. Only those that lead to that site count. */
@@ -118,6 +146,13 @@ public final class Allowances {
         double most = Math.min(
                 worth(site, limit -> limit.bytes(margin), estate), atSite(site).bytes(margin) * dearestRoute);
         return Math.max(0, most - worth(site, Limit::declared, estate));
+    }
+
+    /** For a claim that has won that share of the margin. */
+    public Prices pricesAt(String site, double margin, Estate estate) {
+        Map<String, Double> prices = new TreeMap<>();
+        linksTo(site).keySet().forEach(link -> prices.put(link, usdPerByte(link, estate)));
+        return new Prices(prices, worth(site, Limit::declared, estate) + marginUsd(site, margin, estate));
     }
 
     /** A share of the site's margin that costs no more than that. */
@@ -163,13 +198,6 @@ public final class Allowances {
             Limit limit = new Limit(share * inputBytes, (main.contains(link) ? crossing : share) * inputBytes);
             byLink.merge(link, limit, Limit::plus);
             bySiteAndLink.computeIfAbsent(site, absent -> new TreeMap<>()).merge(link, limit, Limit::plus);
-        });
-        shares.forEach((route, share) -> {
-            if (route.size() > 1) {
-                bytesBySiteAndRoute
-                        .computeIfAbsent(site, absent -> new HashMap<>())
-                        .merge(route, share * inputBytes, Double::sum);
-            }
         });
         bySite.merge(site, new Limit(crossing * inputBytes, crossing * inputBytes), Limit::plus);
     }

@@ -140,6 +140,9 @@ public enum Capability {
     /** A relay claims its site's allowance in the ledger before the first byte, and its margin is billed. */
     CLAIMED_ALLOWANCES(FeatureLevel.FIVE),
 
+    /** A relay that counts money is told its links' prices, and pays at first only for each link's share and margin. */
+    PRICED_ALLOWANCES(FeatureLevel.SIX),
+
     /** The leader logs its cell's outages and the steps of its date, so that reports need not infer them. */
     STATED_TIME(FeatureLevel.FIVE),
 

@@ -87,7 +87,7 @@ public sealed interface Event {
      *
      * @param margin from 0 to 1, the share of the margin that it won
      * @param usd what that adds to its tenant's bills
-     * @param resentUsd null in a site's first claim. Each later one is for bytes that are sent again, and this is their sum so far.
+     * @param resentUsd null in a site's first claim. Each later one is for bytes beyond it, and this is their sum so far.
      */
     record Claim(
             long seq,

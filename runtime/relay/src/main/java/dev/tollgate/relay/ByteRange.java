@@ -31,6 +31,12 @@ record ByteRange(long from, long length) {
         return size -> last < first ? null : new ByteRange(first, Math.max(0, Math.min(last, size - 1) - first + 1));
     }
 
+    /** The most that the header asks of any file, or {@link Long#MAX_VALUE} if only the file's size limits it. */
+    static long mostBytes(@Nullable String header) {
+        ByteRange range = of(header, Long.MAX_VALUE);
+        return range == null || range.length > Long.MAX_VALUE / 2 ? Long.MAX_VALUE : range.length;
+    }
+
     /** Of an answer with that Content-Range header. */
     static long startOf(@Nullable String header) {
         Matcher start = START.matcher(header == null ? "" : header);

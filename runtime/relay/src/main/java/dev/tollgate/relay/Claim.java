@@ -1,5 +1,7 @@
 package dev.tollgate.relay;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.model.Allowances;
 import dev.tollgate.model.Placement;
 import dev.tollgate.relay.hop.ReadRefusal;
@@ -36,22 +38,27 @@ final class Claim {
         return won != null && !won.provisional() && !won.equals(Allowances.Grant.FREE);
     }
 
-    /** Claims bytes that are sent again, under the same name. */
+    /** Claims bytes beyond the first claim, under the same name. */
     Future<?> raise(LongFunction<Future<Allowances.Grant>> cluster) {
         return cluster.apply(run).recover(fault -> {
             if (ReadRefusal.statusOf(fault) == ReadRefusal.BEYOND_ALLOWANCE) {
                 throw new ReadRefusal(
                         ReadRefusal.BEYOND_ALLOWANCE,
-                        "Broken or repeated reads have used up what this query paid for, and its max_usd, its tenant's"
-                                + " max_query_usd or a budget cannot pay for this one.");
+                        "This read would pass what the query has paid for, and its max_usd, its tenant's"
+                                + " max_query_usd or a budget cannot pay for the rest.");
             }
             return Future.failedFuture(refusalFor(fault));
         });
     }
 
+    /** Call it only once {@link #await} has succeeded. */
+    Allowances.Grant grant() {
+        return requireNonNull(grant);
+    }
+
+    /** The whole allowance. Where a claim has not paid for all of it, a later one pays as reads need it. */
     long bytesOf(Allowances.Limit limit) {
-        Allowances.Grant won = grant;
-        return won == null ? 0 : (long) limit.bytes(won.margin());
+        return grant == null ? 0 : (long) limit.bytes(1);
     }
 
     /** On a provisional grant, reads go on while it asks again, so the first read after an upgrade makes the real claim. */

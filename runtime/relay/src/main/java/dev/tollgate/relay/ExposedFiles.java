@@ -20,10 +20,12 @@ final class ExposedFiles implements Origin {
     private final ExposedBuckets buckets;
     private final WorkerExecutor disk;
     private final Digests digests;
+    private final ServedVersions served;
 
     private record Found(StoredFile file, FileVersion version) {}
 
-    ExposedFiles(List<ExposedFolder> folders, ExposedBuckets buckets, WorkerExecutor disk, Digests digests) {
+    ExposedFiles(List<ExposedFolder> folders, ExposedBuckets buckets, WorkerExecutor disk, Digests digests, ServedVersions served) {
+        this.served = served;
         this.digests = digests;
         this.folders = new ExposedFolders(
                 folders.stream().filter(folder -> !folder.liesInABucket()).toList());
@@ -33,7 +35,10 @@ final class ExposedFiles implements Origin {
 
     @Override
     public Future<Content> open(Read read) {
-        return find(read).compose(found -> content(found.file, found.version, read));
+        return find(read).compose(found -> {
+            served.keep(read, found.version);
+            return content(found.file, found.version, read);
+        });
     }
 
     /** Of the file that a read within this site names. */

@@ -34,6 +34,17 @@ record FileVersion(FileStamps stamps, String site, String mark) {
                 412, "The file has changed, or this copy of it is another version. Read it again from its start.");
     }
 
+    static ReadRefusal notTheFirst() {
+        return new ReadRefusal(
+                412,
+                "The file has changed since this query first read it. Name the new version with If-Match, or submit another query.");
+    }
+
+    /** The part of an ETag that names its version. */
+    static String markIn(String etag) {
+        return etag.substring(etag.lastIndexOf('-') + 1);
+    }
+
     /** Names this one copy in this one state, without reading it. */
     private static String ownMark(FileStamps stamps, String site) {
         UUID hash = UUID.nameUUIDFromBytes((site + stamps).getBytes(UTF_8));

@@ -20,9 +20,11 @@ final class Permits {
     private final Map<String, Traffic> ended = new LinkedHashMap<>();
     private final Map<String, Long> heapBytesByTenant = new HashMap<>();
     private final EndedReads endedReads;
+    private final PinnedVersions versions;
     private long freeHeapBytes;
 
-    Permits(String site, double scale, long heapBytes, EndedReads endedReads) {
+    Permits(String site, double scale, long heapBytes, EndedReads endedReads, PinnedVersions versions) {
+        this.versions = versions;
         this.site = site;
         this.scale = scale;
         this.endedReads = endedReads;
@@ -40,6 +42,7 @@ final class Permits {
         }
         charge(permit.tenant, bytes);
         ended.remove(permit.id);
+        versions.resume(traffic.pins);
         byId.computeIfAbsent(permit.id, absent -> new ArrayList<>()).add(permit);
         return permit;
     }
@@ -48,6 +51,7 @@ final class Permits {
         charge(permit.tenant, -permit.heapBytes());
         if (byId.computeIfPresent(permit.id, (id, own) -> own.remove(permit) && own.isEmpty() ? null : own) == null) {
             ended.put(permit.id, permit.traffic);
+            versions.end(permit.traffic.pins);
             if (ended.size() > MOST_ENDED) {
                 ended.remove(ended.keySet().iterator().next());
             }

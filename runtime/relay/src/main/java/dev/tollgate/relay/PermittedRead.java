@@ -5,69 +5,116 @@ import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRefusal;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
-import java.util.Collections;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
-import java.util.UUID;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A reader's request, on its way along a route of its permit, and charged to its query. */
 record PermittedRead(PaidFetch upstream, HttpServerRequest request, String path) {
     /** About what a request and its answer's headers put on a link, besides the reader's own text. */
     private static final int REQUEST_BYTES = 256;
 
-    /** Copies can differ, so a reader that names no version is kept to one, or its ranges could come from two. */
-    Future<Content> open(List<Permit.Route> routes, PinnedVersions versions, UUID file) {
-        if (routes.stream().map(Permit.Route::origin).distinct().count() == 1) {
-            return open(routes, Read::ofOneCopy);
+    /**
+     * The answers after which another route may do better. If none does, the reader gets the one that comes first here. An engine
+     * may take 404 for a deletion, so it gets that only if every copy says so.
+     */
+    private static final List<Integer> FAILURES = List.of(503, 504, 502, ReadRefusal.BEYOND_ALLOWANCE, 412, 404);
+
+    /** Sends a read to a route on which it is paid for. */
+    private static final class Detour extends RuntimeException {
+        private static final long serialVersionUID = 1;
+
+        private final transient Permit.Route route;
+
+        Detour(Permit.Route route) {
+            super(null, null, false, false);
+            this.route = route;
         }
-        if (request.headers().contains("If-Match") && !"*".equals(request.getHeader("If-Match"))) {
-            return open(routes, read -> read);
-        }
-        String main = Collections.max(routes, Permit.Route.BY_SHARE).origin();
-        List<Permit.Route> toMain =
-                routes.stream().filter(route -> route.origin().equals(main)).toList();
-        if (request.headers().contains("If-Unmodified-Since")) {
-            return open(toMain, read -> read); // An If-Match would take that condition's place.
-        }
-        String pinned = versions.etagOf(file);
-        if (pinned != null) {
-            return open(routes, read -> read.matching(pinned));
-        }
-        return open(toMain, Read::ofItsVersion).compose(head -> {
-            head.body().close();
-            String etag = head.isData() ? head.headers().get("ETag") : null;
-            if (etag == null) {
-                return open(toMain, read -> read); // It tells why not, which the answer to a HEAD does not.
-            }
-            String first = versions.pin(file, etag);
-            return open(routes, read -> read.matching(first));
-        });
     }
 
-    /** Takes the first of the routes whose links have allowance for it, and whose copy has the version that it asks for. */
-    private Future<Content> open(List<Permit.Route> routes, UnaryOperator<Read> form) {
-        Permit.Route first = routes.get(0);
-        return Future.succeededFuture().compose(nothing -> open(first, form)).transform(answer -> {
-            int status = answer.succeeded() ? answer.result().status() : ReadRefusal.statusOf(answer.cause());
-            List<Permit.Route> others = routes.stream()
-                    .skip(1)
-                    .filter(route -> status == ReadRefusal.BEYOND_ALLOWANCE
-                            || (status == 412 && !route.origin().equals(first.origin())))
-                    .toList();
-            if (others.isEmpty()) {
-                return answer.succeeded()
-                        ? Future.succeededFuture(answer.result())
-                        : Future.failedFuture(answer.cause());
-            }
-            if (answer.succeeded()) {
-                answer.result().body().close();
-            }
-            return open(others, form);
-        });
+    /** Takes the first of the routes that works, has allowance for the read, and leads to a copy with the version that it asks for. */
+    Future<Content> open(List<Permit.Route> routes, UnaryOperator<Read> form) {
+        return new Search(Permit.inOrder(routes, ByteRange.mostBytes(request.getHeader("Range"))), form).next();
     }
 
-    private Future<Content> open(Permit.Route route, UnaryOperator<Read> form) {
+    private final class Search {
+        private final UnaryOperator<Read> form;
+        private final Deque<Permit.Route> untried;
+
+        /** Those that have not been tried as a detour, and have not failed for a reason other than the read's size. */
+        private final List<Permit.Route> detours;
+
+        private @Nullable Future<Content> best;
+
+        Search(List<Permit.Route> routes, UnaryOperator<Read> form) {
+            this.form = form;
+            untried = new ArrayDeque<>(routes);
+            detours = new CopyOnWriteArrayList<>(routes);
+        }
+
+        Future<Content> next() {
+            Permit.Route route = untried.remove();
+            return Future.succeededFuture()
+                    .compose(nothing -> open(route, form, bytes -> detour(route, bytes)))
+                    .transform(result -> {
+                        if (result.cause() instanceof Detour detour) {
+                            detours.removeIf(detour.route::hasLinksOf);
+                            untried.addFirst(route);
+                            untried.addFirst(detour.route);
+                            return next();
+                        }
+                        return hear(route, result.succeeded() ? Future.succeededFuture(result.result()) : Future.failedFuture(result.cause()));
+                    });
+        }
+
+        /** Any thread may call it. */
+        private @Nullable Detour detour(Permit.Route from, long bytes) {
+            return detours.stream()
+                    .filter(other -> other.isBilled() && !other.hasLinksOf(from))
+                    .map(other -> other.inPlaceOf(from))
+                    .filter(other -> other.isPaidFor(path, request.getHeader("Range"), bytes))
+                    .findFirst()
+                    .map(Detour::new)
+                    .orElse(null);
+        }
+
+        private Future<Content> hear(Permit.Route route, Future<Content> answer) {
+            int status = statusOf(answer);
+            if (status != ReadRefusal.BEYOND_ALLOWANCE) {
+                Predicate<Permit.Route> failsAlike = status == 502
+                        ? route::hasLinksOf
+                        : other -> !FAILURES.contains(status) || other.origin().equals(route.origin());
+                untried.removeIf(failsAlike);
+                detours.removeIf(failsAlike);
+            }
+            Future<Content> earlier = best;
+            boolean wins = earlier == null || FAILURES.indexOf(status) <= FAILURES.indexOf(statusOf(earlier));
+            Future<Content> kept = earlier == null || wins ? answer : earlier;
+            Future<Content> lost = wins ? earlier : answer;
+            best = kept;
+            Future<Void> discarded = lost == null || lost.failed() ? Future.succeededFuture() : lost.result().discard(upstream.over());
+            if (untried.isEmpty() || upstream.over().isComplete()) {
+                return kept;
+            }
+            if (status == 502) {
+                route.countFault();
+            }
+            return discarded.compose(done -> next());
+        }
+    }
+
+    private static int statusOf(Future<Content> answer) {
+        return answer.succeeded() ? answer.result().status() : ReadRefusal.statusOf(answer.cause());
+    }
+
+    private Future<Content> open(
+            Permit.Route route, UnaryOperator<Read> form, LongFunction<@Nullable RuntimeException> detours) {
         Read asked = Read.of(request, route.open(path, request.getHeader("Range")), path);
         Read read = form.apply(asked);
         return Future.succeededFuture()
@@ -77,10 +124,9 @@ record PermittedRead(PaidFetch upstream, HttpServerRequest request, String path)
                             + asked.headers().values().stream()
                                     .mapToLong(String::length)
                                     .sum());
-                    return upstream.fetch(route, read);
+                    return upstream.fetch(new PaidFetch.Order(
+                            route, read, content -> charged(versioned(content, read), content.dataBytes(read), route), detours));
                 })
-                .map(content -> versioned(content, read))
-                .map(content -> charged(content, content.dataBytes(read), route))
                 .andThen(opened ->
                         route.opened(opened.succeeded() ? opened.result().dataBytes(read) : 0));
     }

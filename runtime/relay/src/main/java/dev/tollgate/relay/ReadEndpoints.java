@@ -36,10 +36,11 @@ final class ReadEndpoints {
     private final Forwarder forwarder;
     private final ExposedFiles files;
     private final LinkMetrics metrics;
-    private final PinnedVersions versions = new PinnedVersions();
+    private final PinnedVersions versions;
     private final Pauses pauses = new Pauses(Monotonic.millis());
 
-    ReadEndpoints(Vertx vertx, LeaseWatches leases, Forwarder forwarder, ExposedFiles files, LinkMetrics metrics) {
+    ReadEndpoints(Vertx vertx, LeaseWatches leases, Forwarder forwarder, ExposedFiles files, LinkMetrics metrics, PinnedVersions versions) {
+        this.versions = versions;
         this.metrics = metrics;
         this.files = files;
         this.vertx = vertx;
@@ -108,16 +109,16 @@ final class ReadEndpoints {
         settled.compose(now -> Loops.onThisOne(vertx, leases.confirm(holder)))
                 .compose(held -> claimed(held, input, file.group("site")))
                 .map(held -> {
-                    List<Permit.Route> routes = held.permit().choose(input, file.group("site"));
+                    List<Permit.Route> routes = held.permit().routesOf(input, file.group("site"));
                     Pump pump = forwarder.accept(request, held.permit().owner);
                     pump.faulted().onSuccess(fault -> held.permit().traffic.countFault());
                     held.watch().guard(pump);
                     if (!pump.over().isComplete()) {
                         String path = file.group("path");
                         PaidFetch fetch = new PaidFetch(
-                                vertx, forwarder, bytes -> held.watch().claimResent(held.permit(), bytes), pump.over());
-                        pump.send(new PermittedRead(fetch, request, path)
-                                .open(routes, versions, PinnedVersions.keyOf(held.permit().id, input, path)));
+                                vertx.getOrCreateContext(), forwarder, bytes -> held.watch().claimResent(held.permit(), bytes), pump.over());
+                        PinnedVersions.File pinned = versions.fileOf(held.permit().traffic.pins, held.permit().id, input + " " + file.group("site"), path);
+                        pump.send(new PinnedRead(new PermittedRead(fetch, request, path), pinned).open(routes));
                     }
                     return pump;
                 })
@@ -125,7 +126,7 @@ final class ReadEndpoints {
     }
 
     private Future<LeaseWatches.Held> claimed(LeaseWatches.Held held, int input, @Nullable String ranAt) {
-        if (held.permit().choose(input, ranAt).stream().noneMatch(Permit.Route::isRemote)) {
+        if (held.permit().routesOf(input, ranAt).stream().noneMatch(Permit.Route::isRemote)) {
             return Future.succeededFuture(held);
         }
         Future<?> claim = held.watch().claim(held.permit());

@@ -98,16 +98,18 @@ public final class Relay implements AutoCloseable {
                 settings.folders(),
                 buckets,
                 vertx.createSharedWorkerExecutor("relay-disk", DISK_THREADS),
-                new Digests(vertx, heapBytes / 16));
+                new Digests(vertx, heapBytes / 16),
+                new ServedVersions(heapBytes / 32));
         int mostReads = (int) Math.min(MOST_READS, heapBytes / HEAP_BYTES_PER_READ);
         LinkRates rates = new LinkRates();
         SharedLinks links = new SharedLinks(rates, requireNonNullElse(settings.spareUpTo(), 1.0), loops.next());
         Estate founding = new Estate(config.founding());
         Records records = new Records(vertx, tls, settings.urls(), founding);
+        PinnedVersions versions = new PinnedVersions(heapBytes / 8);
         LeaseWatches leases = new LeaseWatches(
                 records,
                 new Topologies(vertx, records, founding, rates, settings.scale()),
-                new Permits(config.site(), settings.scale(), heapBytes / 8, new EndedReads(heapBytes / 32)));
+                new Permits(config.site(), settings.scale(), heapBytes / 8, new EndedReads(heapBytes / 32), versions));
         Forwarder forwarder = new Forwarder(
                 vertx,
                 tls,
@@ -120,7 +122,7 @@ public final class Relay implements AutoCloseable {
         Address bulk = Address.parse(requireNonNull(config.listen().bulk()));
         loops.listenForClients(bulk, () -> forwarder.listen(bulk));
         Address http = Address.parse(config.listen().http());
-        ReadEndpoints endpoints = new ReadEndpoints(vertx, leases, forwarder, files, new LinkMetrics(links, records));
+        ReadEndpoints endpoints = new ReadEndpoints(vertx, leases, forwarder, files, new LinkMetrics(links, records), versions);
         ClientConnections connections = new ClientConnections();
         vertx.setPeriodic(SWEEP_MS, timer -> connections.closeIdle(Monotonic.millis()));
         loops.listenForClients(

@@ -14,7 +14,9 @@ import java.util.concurrent.atomic.LongAdder;
 /** What one query has read through this relay from other sites, with any token. */
 final class Traffic {
     final Claim claim = new Claim();
-    final PaidBytes paid = new PaidBytes(claim);
+    final PaidBytes paid = new PaidBytes(claim::grant);
+    final Payments payments = new Payments(paid);
+    final PinnedVersions.Pins pins = new PinnedVersions.Pins();
 
     private final Map<String, LongAdder> deliveredByLink = new ConcurrentHashMap<>();
     private final long id = ThreadLocalRandom.current().nextLong();

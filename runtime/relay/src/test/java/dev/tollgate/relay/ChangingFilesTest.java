@@ -73,7 +73,8 @@ class ChangingFilesTest {
         rig.admit("fast", FAST_KBPS, 60, "abc");
         rig.admit("slow", 80, 60, "abc");
         write("2026-01-01T10:00:00.1Z");
-        staleTag = tag();
+        rig.admit("earlier", FAST_KBPS, 60, "abc");
+        staleTag = rig.get("c", "earlier/inputs/0/files/d/file").headers().firstValue("ETag").orElseThrow();
         write("2026-01-01T12:00:00.5Z");
     }
 

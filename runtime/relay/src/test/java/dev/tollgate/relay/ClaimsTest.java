@@ -55,6 +55,7 @@ class ClaimsTest {
     @Test
     void aQueryReadsOnlyTheMarginThatItCouldPayFor() throws Exception {
         rig.margin = 0.1;
+        rig.mostResentBytes = 0;
 
         assertThat(List.of(read(4_000_000), read(200_000), read(100_000))).containsExactly(206, 402, 206);
     }

@@ -17,7 +17,7 @@ class PermitsTest {
             new Placement.Reserved(Map.of(), Map.of("a>b", 8L)),
             0);
 
-    private final Permits permits = new Permits("b", 1, 100_000, new EndedReads(0));
+    private final Permits permits = new Permits("b", 1, 100_000, new EndedReads(0), new PinnedVersions(0));
 
     /** Its sender's limit is for all sites together, so it would let this site spend a margin that another has not claimed. */
     @Test
@@ -30,7 +30,7 @@ class PermitsTest {
                 new Placement.Part(2, 1, "c", List.of("a", "b", "c"), List.of("c")));
         Permit.Route route = permits.issue(
                         Query.of("q", 1, inputs), new Placement(parts, PLACEMENT.reserved(), 0), 0, false)
-                .choose(0, null)
+                .routesOf(0, null)
                 .get(0);
         route.charge(1_500_000);
 

@@ -10,6 +10,7 @@ import dev.tollgate.model.Allowances;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Link;
@@ -61,6 +62,8 @@ final class ThreeRelays implements AutoCloseable {
     private static final ClusterConfig FOUNDING =
             ClusterConfig.found(topology(10, 10, 10)).withClusterId(CLUSTER_ID);
 
+    private static final Estate PRICED = new Estate(ClusterConfig.found(topology(10, 10, 10, 1000)));
+
     static final long FAST_KBPS = 10_000_000;
 
     final Tls tls;
@@ -82,6 +85,9 @@ final class ThreeRelays implements AutoCloseable {
 
     volatile boolean logsClaims = true;
     volatile double margin = 1;
+
+    /** Every link costs the same. A cluster below feature level 6 states no prices. */
+    volatile boolean statesPrices = true;
 
     /** By link, the bytes beyond their allowances that relays have claimed. Only one query may do that. */
     final Map<String, Long> resentBytes = new ConcurrentHashMap<>();
@@ -178,9 +184,13 @@ final class ThreeRelays implements AutoCloseable {
     }
 
     private static Topology topology(double ab, double bc, double ac) {
+        return topology(ab, bc, ac, 0);
+    }
+
+    private static Topology topology(double ab, double bc, double ac, double usdPerGb) {
         return new Topology(
                 SITES.stream().map(name -> new Site(name, name, 1, 1)).toList(),
-                List.of(new Link("a", "b", ab, 0, 1), new Link("b", "c", bc, 0, 1), new Link("a", "c", ac, 0, 1)));
+                List.of(new Link("a", "b", ab, usdPerGb, 1), new Link("b", "c", bc, usdPerGb, 1), new Link("a", "c", ac, usdPerGb, 1)));
     }
 
     NodeConfig.Listen at(String site) {
@@ -340,9 +350,14 @@ final class ThreeRelays implements AutoCloseable {
         }
         int status = wins ? claimsAnswer : 402;
         Object body = status == 200
-                ? new Allowances.Grant(margin, logs ? margin : 0, !logs)
+                ? new Allowances.Grant(margin, logs ? margin : 0, !logs, logs && statesPrices ? prices(id, claim.get("site").asText()) : null)
                 : Map.of("detail", "The cluster says " + status);
         request.response().setStatusCode(status).end(Buffer.buffer(Json.bytes(body)));
+    }
+
+    private Allowances.Prices prices(String id, String site) {
+        Placement placement = ((Decision.Admission) records.get(id).decision()).placement();
+        return Allowances.ofShares(queries.get(id), placement, 1).pricesAt(site, margin, PRICED);
     }
 
     private CapacityView capacity() {

@@ -21,6 +21,7 @@ import dev.tollgate.model.Allowances;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Answers a relay that claims its site's allowance. The declared bytes are paid already, so money never refuses a claim: it
  * only decides how much of the margin is won. That money is booked like an admission's, on a loan if another cell owns the budget.
- * A later claim, for bytes that are sent again, is paid whole or refused.
+ * A later claim, for bytes beyond the first, is paid whole or refused.
  */
 public final class AllowanceClaims {
     /** After that, a claim takes what the cell holds. */
@@ -50,7 +51,7 @@ public final class AllowanceClaims {
 
     private record Key(String id, String site) {}
 
-    private record Caller(long run, long resentMicroUsd, Consumer<Answer> reply) {}
+    private record Caller(Request.ClaimAllowance request, long resentMicroUsd, Consumer<Answer> reply) {}
 
     /** A relay asks a second node if the first is slow. Both wait here, or the second would win only what the first has left. */
     private static final class Pending {
@@ -113,7 +114,7 @@ public final class AllowanceClaims {
             return;
         }
         Key key = new Key(request.id(), request.site());
-        Caller caller = new Caller(request.run(), resentMicroUsd(request), reply);
+        Caller caller = new Caller(request, resentMicroUsd(request), reply);
         Pending claim = pending.computeIfAbsent(key, absent -> book(request, caller.resentMicroUsd));
         if (claim != null) {
             claim.callers.add(caller);
@@ -144,10 +145,16 @@ public final class AllowanceClaims {
 
     private Allowances allowancesOf(Request.ClaimAllowance request) {
         Decided admitted = requireNonNull(decisions.find(request.id()));
-        return new Allowances(
-                requireNonNull(admitted.query()),
-                ((Decision.Admission) admitted.decision()).placement(),
-                request.scale());
+        Query query = requireNonNull(admitted.query());
+        Placement placement = ((Decision.Admission) admitted.decision()).placement();
+        return isPriced(request)
+                ? Allowances.ofShares(query, placement, request.scale())
+                : new Allowances(query, placement, request.scale());
+    }
+
+    /** An older node would drop the prices from a repeat's answer, and the relay would take the whole of each limit for paid. */
+    private boolean isPriced(Request.ClaimAllowance request) {
+        return request.countsMoney() && states.estate().has(Capability.PRICED_ALLOWANCES);
     }
 
     /** Null if there is nothing to log: no lease is held, that much has been claimed at the site, or its routes are free. */
@@ -239,7 +246,7 @@ public final class AllowanceClaims {
             return claim.raised;
         }
         double margin = claim.allowances.marginFor(key.site, microUsd / 1e6, claim.estate);
-        return new Transfer.Claim(key.site, claim.callers.get(0).run, margin, microUsd);
+        return new Transfer.Claim(key.site, claim.callers.get(0).request.run(), margin, microUsd);
     }
 
     private void answer(Key key, Caller caller, Outcome outcome, Answer unclaimed) {
@@ -249,12 +256,15 @@ public final class AllowanceClaims {
             caller.reply.accept(OVERTAKEN);
         } else if (!(outcome instanceof Outcome.Found found && found.record().held())) {
             endedPins.whenUnpinned(key.id, () -> caller.reply.accept(new Answer.NotAllowed(false)));
-        } else if (won != null && won.run() != caller.run) {
+        } else if (won != null && won.run() != caller.request.run()) {
             caller.reply.accept(REFUSED);
         } else if (won == null || won.resentMicroUsd() < caller.resentMicroUsd) {
             caller.reply.accept(unclaimed);
         } else {
-            caller.reply.accept(new Answer.Allowed(new Allowances.Grant(won.margin(), won.microUsd() / 1e6, false)));
+            Allowances.Prices prices = isPriced(caller.request)
+                    ? allowancesOf(caller.request).pricesAt(key.site, won.margin(), states.estate())
+                    : null;
+            caller.reply.accept(new Answer.Allowed(new Allowances.Grant(won.margin(), won.microUsd() / 1e6, false, prices)));
         }
     }
 

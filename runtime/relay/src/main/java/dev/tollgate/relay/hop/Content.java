@@ -29,6 +29,18 @@ public record Content(int status, Map<String, String> headers, Body body) {
         return read.headOnly() || !isData() ? 0 : Long.parseLong(headers.getOrDefault("Content-Length", "0"));
     }
 
+    /** Closing an answer before its end would close its connection too. So a refusal is read to its end, unless {@code unwanted} completes. */
+    public Future<Void> discard(Future<Void> unwanted) {
+        return Future.any(isData() ? Future.succeededFuture() : drain().otherwiseEmpty(), unwanted)
+                .andThen(done -> body.close())
+                .mapEmpty();
+    }
+
+    private Future<Void> drain() {
+        return body.next(Pump.MOST_CHUNK_BYTES)
+                .compose(chunk -> chunk.length() == 0 ? Future.succeededFuture() : drain());
+    }
+
     /** Tells the size of each chunk of its {@code bytes}, and once it is closed, how many were never taken. */
     public Content metered(long bytes, IntConsumer taken, LongConsumer untaken) {
         return bytes == 0 ? this : new Content(status, headers, new Metered(body, bytes, taken, untaken));

@@ -18,10 +18,12 @@ import io.vertx.core.net.HostAndPort;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One node's part in every route through it. It fetches from the stop before, and serves the stop after. */
@@ -120,16 +122,31 @@ public final class Forwarder {
         Pump pump = accept(request, route.owner());
         Flow flow = flows.acquire(route);
         pump.over().onComplete(over -> flows.release(route));
-        if (route.paid() != null) {
-            flow.paidCountOf(route).giveUp(route.paid().givenUp());
+        Read read = Read.of(request, route, request.path());
+        ReadRoute.Paid paid = route.paid();
+        if (paid != null) {
+            PaidCount count = flow.paidCountOf(route);
+            count.hear(paid);
+            if (paid.asksForCounts()) {
+                pump.send(askSenders(read, pump.over())
+                        .map(earlier -> Carried.answer(Stream.concat(earlier.stream(), Stream.of(count.carried())).toList())));
+                return;
+            }
         }
         OutgoingLink link = links == null ? null : links.outgoing(route.link());
         if (link != null) {
             link.open(flow);
             pump.over().onComplete(over -> link.close(flow));
         }
-        Read read = Read.of(request, route, request.path());
         pump.send(fetch(read, pump.over()).map(content -> counted(content, read, flow)), route, flow, link);
+    }
+
+    /** What each stop before this one has carried. See {@link Read#asking}. */
+    public Future<List<Carried>> askSenders(Read question, Future<Void> unwanted) {
+        return question.route().at() == 0
+                ? Future.succeededFuture(List.of())
+                : fetch(question, unwanted)
+                        .compose(answer -> answer.discard(unwanted).map(gone -> Carried.in(answer)));
     }
 
     /** Gives the read a slot until it is over, whether its reader is at this site or further on. */
@@ -220,10 +237,11 @@ public final class Forwarder {
                         content,
                         read,
                         rest -> fetch.askAgain(rest, RESUME_PATIENCE_MS, new IOException("the connection broke"))))
-                .recover(fault -> Future.failedFuture(new ReadRefusal(
-                        502,
-                        config.get().site() + " cannot read from "
-                                + upstream.here().site() + ": " + fault.getMessage())));
+                .recover(fault -> {
+                    var refusal = new ReadRefusal(
+                            502, config.get().site() + " cannot read from " + upstream.here().site() + ": " + fault.getMessage());
+                    return Future.failedFuture(fetch.hasLeft ? refusal : refusal.of(Unsent.NOTHING));
+                });
     }
 
     /** One read's requests to the stop before. There are several if {@link Closures} explain a break. */
@@ -232,6 +250,7 @@ public final class Forwarder {
         private final Future<Void> unwanted;
         private long askedAtMs;
         private int repeats;
+        private boolean hasLeft;
 
         Fetch(ReadRoute upstream, Future<Void> unwanted) {
             this.upstream = upstream;
@@ -251,8 +270,11 @@ public final class Forwarder {
             }
             return neighbours
                     .request(upstream.here().site(), upstream.here().node(), options)
-                    .compose(request -> send(request, mayUseSpare, unwanted)
-                            .recover(fault -> askAgain(read, REPEAT_PATIENCE_MS, fault)));
+                    .compose(request -> {
+                        hasLeft = true;
+                        return send(request, mayUseSpare, unwanted)
+                                .recover(fault -> askAgain(read, REPEAT_PATIENCE_MS, fault));
+                    });
         }
 
         Future<Content> askAgain(Read read, long patienceMs, Throwable fault) {

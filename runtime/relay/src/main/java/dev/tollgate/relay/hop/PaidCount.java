@@ -15,6 +15,11 @@ final class PaidCount {
     /** Those sent, and those that open reads have yet to send. */
     private long bytes;
 
+    private long firstRead = Long.MAX_VALUE;
+
+    /** A cut can hold a request up until after the question about it. Nobody would pay for its bytes. */
+    private long lastQuestion;
+
     /** One read that has been counted whole. */
     final class Open {
         private final long number;
@@ -44,6 +49,20 @@ final class PaidCount {
         }
     }
 
+    /** Of every request, before anything is fetched for it. */
+    synchronized void hear(ReadRoute.Paid paid) {
+        firstRead = Math.min(firstRead, paid.read());
+        giveUp(paid.givenUp());
+        if (paid.asksForCounts()) {
+            lastQuestion = Math.max(lastQuestion, paid.read());
+            bytes = Math.max(bytes, paid.deliveredBytes());
+        }
+    }
+
+    synchronized Carried carried() {
+        return new Carried(bytes, firstRead);
+    }
+
     /** After a cut, this node may not yet know that those reads are over, and their retries must not pay for what is left of them. */
     synchronized void giveUp(List<Long> numbers) {
         for (long number : numbers) {
@@ -58,7 +77,7 @@ final class PaidCount {
     synchronized @Nullable Open tryCount(long more, ReadRoute.Paid paid) {
         giveUp(List.of(paid.read()));
         bytes = Math.max(bytes, paid.deliveredBytes());
-        if (!paid.repeat() && more > paid.bytes() - bytes) {
+        if (!paid.repeat() && (more > paid.bytes() - bytes || paid.read() < lastQuestion)) {
             return null;
         }
         bytes += more;

@@ -5,6 +5,8 @@ import io.vertx.core.http.HttpServerRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request for a file, or a range of it.
@@ -45,8 +47,24 @@ public record Read(ReadRoute route, String path, Map<String, String> headers, bo
         return new Read(route, path, Map.of(), true);
     }
 
-    public Read paidWith(ReadRoute.Paid paid) {
-        return new Read(route.paidWith(paid), path, headers, headOnly);
+    /** Its first sender refuses it, and states its size, if that is above {@code mostBytes}. */
+    public Read paidWith(ReadRoute.Paid paid, long mostBytes) {
+        return new Read(route.paidWith(paid).limitedTo(mostBytes), path, headers, headOnly);
+    }
+
+    /** A relay of 0.6.0 takes the question for a read of one byte that is not paid for, and states its count as it refuses that. */
+    public Read asking(ReadRoute.Paid question) {
+        return new Read(route.paidWith(question).unlimited(), path, Map.of("Range", "bytes=0-0"), false).ofOneCopy();
+    }
+
+    /** Whether a request with these headers asks for a part of whichever version the file is in. */
+    public static boolean isBlindRange(Function<String, @Nullable String> headers) {
+        return headers.apply("Range") != null && headers.apply("If-Range") == null && !namesAVersion(headers);
+    }
+
+    public static boolean namesAVersion(Function<String, @Nullable String> headers) {
+        String match = headers.apply("If-Match");
+        return match != null && !match.equals("*");
     }
 
     public Read matching(String etag) {

@@ -14,7 +14,7 @@ public final class ReadRefusal extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final int status;
-    private final @Nullable Unsent unsent;
+    final @Nullable Unsent unsent;
 
     public ReadRefusal(int status, String detail) {
         this(status, detail, null);

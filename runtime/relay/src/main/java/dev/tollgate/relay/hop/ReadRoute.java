@@ -1,10 +1,12 @@
 package dev.tollgate.relay.hop;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.formats.Binary;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Weight;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -41,7 +43,11 @@ public record ReadRoute(
             String site,
             @Nullable String node,
             double bytesPerS,
-            @Nullable Allowance allowance) {}
+            @Nullable Allowance allowance) {
+        private Stop with(Allowance other) {
+            return new Stop(site, node, bytesPerS, other);
+        }
+    }
 
     /**
      * The most that a flow may ever move.
@@ -63,11 +69,20 @@ public record ReadRoute(
      *
      * @param read this request's number
      * @param bytes the most that each link may ever carry, whether they arrive or not
-     * @param deliveredBytes for a sender that has lost its count
+     * @param deliveredBytes those known to have been carried, for a sender that has lost its count
      * @param givenUp the numbers of earlier reads whose rest is not wanted
      * @param repeat it goes on with a read that a change of certificates broke, which is not refused
      */
-    public record Paid(long read, long bytes, long deliveredBytes, List<Long> givenUp, boolean repeat) {}
+    public record Paid(long read, long bytes, long deliveredBytes, List<Long> givenUp, boolean repeat) {
+        /** Ends the reads that were given up, and any earlier one that is still to arrive. Each sender says what it has {@link Carried}. */
+        public static Paid question(long read, long deliveredBytes, List<Long> givenUp) {
+            return new Paid(read, -1, deliveredBytes, givenUp, false);
+        }
+
+        boolean asksForCounts() {
+            return bytes < 0;
+        }
+    }
 
     /** As its last stop sees it. */
     public static ReadRoute of(String flow, @Nullable String tenant, List<Stop> stops) {
@@ -88,6 +103,20 @@ public record ReadRoute(
 
     ReadRoute paidWith(@Nullable Paid other) {
         return new ReadRoute(flow, tenant, rank, weights, tally, other, stops, at);
+    }
+
+    /** Leaves the last stop room for at most so many bytes, which every sender checks. */
+    ReadRoute limitedTo(long mostBytes) {
+        Allowance atSite = requireNonNull(last().allowance);
+        List<Stop> limited = new ArrayList<>(stops.subList(0, stops.size() - 1));
+        limited.add(last().with(new Allowance(atSite.bytes, Math.max(atSite.usedBytes, atSite.bytes - mostBytes))));
+        return new ReadRoute(flow, tenant, rank, weights, tally, paid, limited, at);
+    }
+
+    ReadRoute unlimited() {
+        Allowance ample = new Allowance(Long.MAX_VALUE / 4, 0);
+        return new ReadRoute(
+                flow, tenant, rank, weights, tally, paid, stops.stream().map(stop -> stop.with(ample)).toList(), at);
     }
 
     /** For a request that is made again, so that the bytes which were lost may be sent again. */

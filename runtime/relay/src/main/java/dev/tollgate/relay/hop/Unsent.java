@@ -13,6 +13,14 @@ import org.jspecify.annotations.Nullable;
 public record Unsent(int stop, long bytes, @Nullable Long carriedBytes) implements Serializable {
     static final String HEADER = "Tollgate-Unsent";
 
+    /** Of a request that has reached no sender. */
+    static final Unsent NOTHING = new Unsent(0, 0, null);
+
+    /** Null for any other fault. */
+    public static @Nullable Unsent in(Throwable fault) {
+        return fault instanceof ReadRefusal refusal ? refusal.unsent : null;
+    }
+
     /** Null for any other answer. */
     public static @Nullable Unsent in(Content answer) {
         String header = answer.headers().get(HEADER);

@@ -54,6 +54,10 @@ final class RequestContext {
         return hungUp;
     }
 
+    boolean hasHeader(String name) {
+        return request.headers().contains(name);
+    }
+
     Context loop() {
         return loop;
     }

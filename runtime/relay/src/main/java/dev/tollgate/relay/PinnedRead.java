@@ -1,0 +1,60 @@
+package dev.tollgate.relay;
+
+import dev.tollgate.relay.hop.Content;
+import dev.tollgate.relay.hop.Read;
+import dev.tollgate.relay.hop.ReadRefusal;
+import io.vertx.core.Future;
+import io.vertx.core.http.HttpServerRequest;
+import java.util.Collections;
+import java.util.List;
+
+/** A file can be replaced, and its copies can differ. So a reader that names no version is kept to one, or its ranges could come from two. */
+record PinnedRead(PermittedRead read, PinnedVersions.File file) {
+    Future<Content> open(List<Permit.Route> routes) {
+        HttpServerRequest request = read.request();
+        boolean named = Read.namesAVersion(request::getHeader);
+        if (routes.stream().map(Permit.Route::origin).distinct().count() == 1) {
+            Future<Content> content = read.open(routes, Read::ofOneCopy);
+            return named ? content : content.map(this::kept);
+        }
+        if (named) {
+            return read.open(routes, asked -> asked);
+        }
+        String main = Collections.max(routes, Permit.Route.BY_SHARE).origin();
+        List<Permit.Route> toMain =
+                routes.stream().filter(route -> route.origin().equals(main)).toList();
+        if (request.headers().contains("If-Unmodified-Since")) {
+            return read.open(toMain, asked -> asked).map(this::kept); // An If-Match would take that condition's place.
+        }
+        String pinned = file.etag();
+        if (pinned != null) {
+            return read.open(routes, asked -> asked.matching(pinned));
+        }
+        return read.open(toMain, Read::ofItsVersion).compose(head -> {
+            head.body().close();
+            String etag = head.isData() ? head.headers().get("ETag") : null;
+            if (etag == null) {
+                // It tells why not, which the answer to a HEAD does not.
+                return read.open(toMain, asked -> asked).map(this::kept);
+            }
+            ReadRefusal refusal = file.keep(etag);
+            if (refusal == null) {
+                file.remember(etag);
+            } else if (Read.isBlindRange(request::getHeader)) {
+                throw refusal;
+            }
+            return read.open(routes, asked -> asked.matching(etag));
+        });
+    }
+
+    /** A whole file is of one version, and a HEAD tells a reader what to name, so only a range is refused. */
+    private Content kept(Content content) {
+        String etag = content.isData() ? content.headers().get("ETag") : null;
+        ReadRefusal refusal = etag == null ? null : file.keep(etag);
+        if (refusal != null && Read.isBlindRange(read.request()::getHeader)) {
+            content.body().close();
+            throw refusal;
+        }
+        return content;
+    }
+}
