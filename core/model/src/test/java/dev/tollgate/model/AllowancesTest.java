@@ -46,6 +46,20 @@ class AllowancesTest {
         }
     }
 
+    /** $5 were planned, and the main route could carry all 5 GB of the allowance for $1 each. */
+    @Test
+    void theMarginOfEachLinksShareIsAQuarterOfTheBill() {
+        Query query = Query.of("q", 1, List.of(Input.of(List.of("a"), 4, 1)));
+        List<Placement.Part> parts = List.of(part(0, 0.25, "abc"), part(0, 0.75, "ac"));
+        Allowances allowances =
+                Allowances.ofShares(query, new Placement(parts, new Placement.Reserved(Map.of(), Map.of()), 5), 1);
+
+        assertThat(allowances.marginUsd("c", 1, ESTATE)).isCloseTo(1.25 + 3 * SLACK_GB, within(1e-9));
+        Allowances.Prices prices = allowances.pricesAt("c", 0, ESTATE);
+        assertThat(prices.paidUsd()).isCloseTo(5, within(1e-9));
+        assertThat(prices.usdPerByteOf(List.of("a>b", "b>c"))).isEqualTo(2e-9);
+    }
+
     private static Placement.Part part(int input, double share, String route) {
         return new Placement.Part(input, share, "c", List.of(route.split("", route.length())), List.of("c"));
     }

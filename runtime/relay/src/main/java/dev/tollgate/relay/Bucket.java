@@ -18,7 +18,10 @@ import java.io.InputStream;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +52,21 @@ final class Bucket implements AutoCloseable {
     /** The version that the store has now. */
     Future<StoredFile> head(String key) {
         return call(() -> new Version(store.head(key)));
+    }
+
+    /** Those that the metadata files in that folder describe. It is empty or ends in a slash. */
+    Future<Set<IcebergPlaces.Table>> tablesIn(String folder, IcebergPlaces places) {
+        return call(() -> {
+            Map<Object, IcebergPlaces.Source> files = new HashMap<>();
+            for (ObjectInfo object : store.listAll(folder)) {
+                if (object.length() > 0 && IcebergPlaces.isMetadata(object.key().substring(folder.length()))) {
+                    files.put(
+                            List.of(address, object),
+                            () -> store.stream(object.key(), object.version(), 0, object.length()));
+                }
+            }
+            return places.in(files);
+        });
     }
 
     /** A sentence, if it cannot be served. Anyone may ask, so only the log names the store. */

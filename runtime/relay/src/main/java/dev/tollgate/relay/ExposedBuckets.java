@@ -3,6 +3,7 @@ package dev.tollgate.relay;
 import dev.tollgate.objects.Keys;
 import dev.tollgate.relay.hop.Read;
 import dev.tollgate.relay.hop.ReadRefusal;
+import dev.tollgate.relay.hop.ReadRoute;
 import dev.tollgate.transport.ExposedFolder;
 import io.vertx.core.Future;
 import io.vertx.core.Vertx;
@@ -72,8 +73,21 @@ final class ExposedBuckets implements AutoCloseable {
         return new Name(bucket, key);
     }
 
+    boolean anyForbids(ReadRoute route) {
+        return buckets.stream().anyMatch(bucket -> ExposedFolders.refusal(bucket.folder, route).isPresent());
+    }
+
+    /** Of the folders that forbid the route, those that lie in that place or hold it. */
+    List<ExposedFolder> forbiddingAt(String path, ReadRoute route) {
+        return buckets.stream()
+                .filter(bucket -> path.startsWith(pathOf(bucket)) || pathOf(bucket).startsWith(path))
+                .map(bucket -> bucket.folder)
+                .filter(folder -> ExposedFolders.refusal(folder, route).isPresent())
+                .toList();
+    }
+
     /** It ends in a slash. */
-    private static String pathOf(Bucket bucket) {
+    static String pathOf(Bucket bucket) {
         return bucket.address.bucket() + "/" + bucket.address.prefix();
     }
 

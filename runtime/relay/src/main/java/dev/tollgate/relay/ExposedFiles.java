@@ -21,6 +21,7 @@ final class ExposedFiles implements Origin {
     private final WorkerExecutor disk;
     private final Digests digests;
     private final ServedVersions served;
+    private final ManifestRules manifests;
 
     private record Found(StoredFile file, FileVersion version) {}
 
@@ -31,6 +32,7 @@ final class ExposedFiles implements Origin {
                 folders.stream().filter(folder -> !folder.liesInABucket()).toList());
         this.buckets = buckets;
         this.disk = disk;
+        manifests = new ManifestRules(this.folders, buckets, disk);
     }
 
     @Override
@@ -72,16 +74,17 @@ final class ExposedFiles implements Origin {
                 ? null
                 : read.headers().get("If-Match");
         return buckets.named(read)
-                .map(object -> buckets.find(
+                .map(object -> manifests.check(object, read.route()).compose(allowed -> buckets.find(
                         object,
                         last -> FileVersion.ofOwnCopy(last.stamps(), site)
                                 .etag()
-                                .equals(wanted)))
+                                .equals(wanted))))
                 .orElseGet(() -> disk.executeBlocking(() -> onDisk(read), false));
     }
 
     private StoredFile onDisk(Read read) throws IOException, InterruptedException {
         ExposedFolders.Found found = folders.find(read);
+        manifests.check(found.file(), read.route());
         FileStamps stamps = found.immutable() ? FileStamps.of(found.file()) : FileStamps.settled(found.file());
         return new DiskFile(found.file(), stamps, disk, digests);
     }

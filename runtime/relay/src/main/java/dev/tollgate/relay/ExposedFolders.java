@@ -39,8 +39,7 @@ final class ExposedFolders {
 
     ExposedFolders(List<ExposedFolder> folders) {
         for (ExposedFolder folder : folders) {
-            String encoded = URLEncoder.encode(folder.path(), UTF_8);
-            roots.put(folder, decode(encoded.replace("+", "%20").replace("%2F", "/")));
+            roots.put(folder, pathOf(folder.path()));
         }
     }
 
@@ -110,6 +109,23 @@ final class ExposedFolders {
         }
         throw new ReadRefusal(
                 404, "The folder " + folder.getKey().name() + " at " + site + " has no such file, or cannot be read.");
+    }
+
+    /** Whether any of them forbids that route. */
+    boolean anyForbids(ReadRoute route) {
+        return roots.keySet().stream().anyMatch(folder -> refusal(folder, route).isPresent());
+    }
+
+    /** Of the folders that forbid the route, those that lie in that place or hold it. */
+    List<ExposedFolder> forbiddingAt(String path, ReadRoute route) {
+        Path place = pathOf(path);
+        Set<Object> holders = holders(nearestReal(place));
+        return roots.entrySet().stream()
+                .filter(root -> refusal(root.getKey(), route).isPresent())
+                .filter(root -> identity(root.getValue()).filter(holders::contains).isPresent()
+                        || identity(place).filter(holders(nearestReal(root.getValue()))::contains).isPresent())
+                .map(Map.Entry::getKey)
+                .toList();
     }
 
     /** Folders may lie in one another, or be one under two names, by way of links and mounts too. */
@@ -189,6 +205,10 @@ final class ExposedFolders {
         } catch (IOException missing) {
             return Optional.empty();
         }
+    }
+
+    private static Path pathOf(String absolute) {
+        return decode(URLEncoder.encode(absolute, UTF_8).replace("+", "%20").replace("%2F", "/"));
     }
 
     /** A URI gives the system a name's very bytes, where a string would be encoded as the locale says. */

@@ -142,14 +142,14 @@ final class Payments {
 
     private void grant() {
         for (Wish wish : List.copyOf(waiting)) {
-            if (wish.sized != null && isOpen(wish) && wish.bytes <= paid.roomBytes(wish.way)) {
+            if (wish.sized != null && isOpen(wish) && wish.bytes <= paid.safeRoomBytes(wish.way)) {
                 grant(wish, wish.bytes);
             }
         }
         if (waiting.stream().allMatch(wish -> wish.sized == null)) {
             for (Wish wish : List.copyOf(waiting)) {
                 if (isOpen(wish)) {
-                    grant(wish, offerFor(wish.bytes, Math.max(0, paid.roomBytes(wish.way))));
+                    grant(wish, offerFor(wish.bytes, Math.max(0, paid.safeRoomBytes(wish.way))));
                 }
             }
         }
@@ -201,6 +201,8 @@ final class Payments {
             refusal = refusal == null && sized != null ? sized.detour() : refusal;
             if (refusal != null) {
                 refuse(wish, refusal);
+            } else if (sized != null && isOpen(wish) && wish.bytes <= paid.roomBytes(wish.way)) {
+                grant(wish, wish.bytes);
             } else if (inDoubt && (sized != null || !isOpen(wish))) {
                 refuse(wish, unsettled());
             }

@@ -22,7 +22,7 @@ record PermittedRead(PaidFetch upstream, HttpServerRequest request, String path)
 
     /**
      * The answers after which another route may do better. If none does, the reader gets the one that comes first here. An engine
-     * may take 404 for a deletion, so it gets that only if every copy says so.
+     * may take 404 for a deletion, so that comes last.
      */
     private static final List<Integer> FAILURES = List.of(503, 504, 502, ReadRefusal.BEYOND_ALLOWANCE, 412, 404);
 

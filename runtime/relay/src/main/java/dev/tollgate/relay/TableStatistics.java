@@ -15,6 +15,19 @@ record TableStatistics(String kind, int tableDepth) {
     /** Manifests and their lists, Puffin files, and the statistics of partitions. */
     private static final Pattern ICEBERG_FILE = Pattern.compile("(?s).*\\.(avro|stats|puffin)|partition-stats-.*");
 
+    /** As Iceberg names them. With {@code write.metadata.path}, their folder may have any name. */
+    private static final Pattern ICEBERG_NAME =
+            Pattern.compile("(?s).*-m\\d+\\.avro|snap--?\\d+-.*\\.avro|.*\\.(stats|puffin)|partition-stats-.*");
+
+    /** Whether the file of this path may hold values of the {@link IcebergPlaces} that its folder names. */
+    static boolean mayBeIcebergs(List<String> names) {
+        String name = names.get(names.size() - 1);
+        return ICEBERG_NAME.matcher(name).matches()
+                || (names.size() > 1
+                        && names.get(names.size() - 2).equals("metadata")
+                        && ICEBERG_FILE.matcher(name).matches());
+    }
+
     /** One for each table whose values the file of this path may hold. */
     static List<TableStatistics> in(List<String> names) {
         List<TableStatistics> found = new ArrayList<>();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import dev.tollgate.formats.Json;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.objects.Payload;
+import dev.tollgate.objects.S3Address;
 import dev.tollgate.testing.SeaweedFs;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.ByteArrayOutputStream;
@@ -141,6 +142,18 @@ class BucketsIT {
             expect(get("crm:direct", "d/" + file), 200, "55555");
             expect(get("far", "d/h/" + file), 200, "open");
         }
+    }
+
+    @Test
+    void aManifestIsUnderTheRulesOfAPrefixThatItsTableWritesTo() throws Exception {
+        String lake = "s3a://" + S3Address.parse(server.url("lake")).bucket() + "/" + S3Address.parse(server.url("lake")).prefix();
+        put("lake/apart/metadata/f00-m0.avro", "55555");
+        expect(get("far", "d/apart/metadata/f00-m0.avro"), 200, "55555");
+        put("lake/apart/metadata/00000-f00.metadata.json", """
+                {"location": "%sapart", "properties": {"write.data.path": "%shr/pay"}}""".formatted(lake, lake));
+
+        expect(get("far", "d/apart/metadata/f00-m0.avro"), 403, "may hold values of hr");
+        expect(get("crm:direct", "d/apart/metadata/f00-m0.avro"), 200, "55555");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -136,6 +137,23 @@ class RelayMoneyIT {
         assertThat(read("b", "again:q", 0, 1, 4 * MB)).isEqualTo(402);
         assertThat(read("b", "again:q", 0, 2 * MB, 4 * MB)).isEqualTo(206);
         assertThat(billedUsd("again")).isCloseTo(6, within(1e-3));
+    }
+
+    /** A GB in 0.6 s is too much for one link, so a part of it goes by way of c. */
+    @Test
+    void theMarginOnSplitRoutesIsAQuarterOfTheBill() throws Exception {
+        String query = """
+                {"tenant": "routes", "duration_s": 0.6, "lease_s": 300, "value": 1e6, "max_wait_s": 20, "compute_sites": ["b"],
+                 "inputs": [{"sites": ["a"], "gb": 1, "cores": 1, "splittable": true}]}""";
+        HttpResponse<byte[]> response = send(HttpRequest.newBuilder(url("a-agent-1", "queries/routes:q"))
+                .PUT(HttpRequest.BodyPublishers.ofString(query))
+                .header("Content-Type", "application/json"));
+        JsonNode placement = Json.parseReply(response.body(), JsonNode.class).path("placement");
+        assertThat(placement.path("parts")).as(new String(response.body(), UTF_8)).hasSize(2);
+
+        assertThat(read("b", "routes:q", 0, MB)).isEqualTo(206);
+        assertThat(billedUsd("routes")).isCloseTo(1.25 * placement.get("usd").asDouble() + 3 * 0.262144, within(1e-3));
+        send(HttpRequest.newBuilder(url("a-agent-1", "queries/routes:q/complete")).POST(HttpRequest.BodyPublishers.noBody()));
     }
 
     private static String input(String site, int bytes) {

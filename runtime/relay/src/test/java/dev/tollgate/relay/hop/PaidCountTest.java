@@ -38,6 +38,15 @@ class PaidCountTest {
         assertThat(count.bytes()).isEqualTo(130);
     }
 
+    @Test
+    void aRequestThatArrivesAfterTheQuestionAboutItSendsNothing() {
+        count.hear(ReadRoute.Paid.question(2, 0, List.of(1L)));
+
+        assertThat(count.carried()).isEqualTo(new Carried(0, 2));
+        assertThat(count.tryCount(10, paid(1, 0, false))).isNull();
+        assertThat(count.tryCount(10, paid(3, 0, false))).isNotNull();
+    }
+
     private static ReadRoute.Paid paid(long read, long deliveredBytes, boolean repeat) {
         return new ReadRoute.Paid(read, 100, deliveredBytes, List.of(), repeat);
     }

@@ -182,6 +182,18 @@ class AllowanceClaimsTest {
         assertThat(events(Event.Claim.class)).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.FIVE, FeatureLevel.SIX})
+    void onlyARelayThatCountsMoneyIsToldPricesAndOnlyOnceNoNodeWouldDropThem(int level) {
+        regions = Regions.atLevel(level);
+        String id = regions.admit(regions.costing(NA, 6));
+        assertThat(grant(id, 1).prices()).isNull();
+
+        Answer answer = regions.ask(id, new Request.ClaimAllowance(id, "na1", 1, 1, Map.of(), true));
+
+        assertThat(((Answer.Allowed) answer).grant().prices() != null).isEqualTo(level == FeatureLevel.SIX);
+    }
+
     @Test
     void nothingIsClaimedWhileTheLastReleaseMayRun() {
         regions = Regions.atLevel(FeatureLevel.LAST_RELEASE);
