@@ -112,6 +112,8 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Four leaks around Spark's plans](spark-leaks.md)
 - [Broken reads](relay-broken-reads.md)
 - [A relay claims its allowance in the ledger](claimed-allowances.md)
+- [One count of a query's paid bytes](one-count-of-paid-bytes.md)
+- [Which rules an Iceberg manifest is under at a relay](relay-manifests.md)
 - [How copies of a file are compared](comparing-copies.md)
 - [Reading a far site's files in two round trips](remote-reads.md)
 - [Sharing out a link](spare-links.md)

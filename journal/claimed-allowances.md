@@ -30,6 +30,8 @@ The interleavings are those of single records in one log, so there is no Spin mo
 
 ### Bytes that are sent again
 
+This is the design of 0.6.0. [One count](one-count-of-paid-bytes.md) has since replaced its dealing of bytes among routes.
+
 The first design left these on no bill ([NEW3160](bugs/bug-NEW3160-bytes-sent-again-are-unbilled.md)). The old limits still say how much a query may retry. Money is now a second count, which excuses nothing:
 
 1. Each request tells its senders how many bytes its route has paid for. A sender counts what it has sent on that route, or is about to, and refuses a read that would pass it. It says how large the read is, and what it has carried.

@@ -8,6 +8,6 @@ Found by a model, by reading. It is the rest of [NEW2260](bug-NEW2260-relay-serv
 
 **Fix.** `TableStatistics` says which files hold a table's values, for disks and buckets alike. Iceberg's are known by their folder, `metadata`, and their names. Refusing all of any folder of that name would have stopped ordinary files.
 
-**Limit.** A relay does not parse a manifest, so it knows nothing of data that a table keeps outside its own folder.
+Data outside the table's folder was [covered later](../relay-manifests.md).
 
 **Tests.** `ExposedFoldersTest`, in the rows for `metadata`, and `BucketsIT.aTablesStatisticsAreUnderTheRulesOfEveryPrefixInsideIt`.

@@ -17,3 +17,4 @@ A sender that loses its count starts again from the bytes that were delivered. S
 That takes a restart of that relay, or 20,000 other queries' reads there while this one has none open. Delivered bytes are never forgotten.
 
 After a crash nobody knows how many were on their way. One could only bill a guess, or have each chunk wait for a durable write. We chose to bill no byte that may not have been sent.
+Since [MA21](bug-MA21-relayed-bytes-pass-unbilled.md), each such read counts with one window.

@@ -14,7 +14,7 @@ The driver counts the stage's whole margin, but not that claim, so later stages 
 | Read the lease before ending it. | The driver does. But a claim can land between that read and the release, and a lease that gave up has ended already. |
 | Ask the relay. | It reports the bytes that it delivered, not what it claimed. The stage may also have failed because that relay is lost. |
 | Read the `claim` events. | A cell's history cannot be searched by query. |
-| Count the most that retries could have cost. | It would triple such a stage's bill, and fail statements that fit. Nor is it a bound: a relay claims for all waiting reads before a sender has checked them against its limits (`PaidBytes.cover`). |
+| Count the most that retries could have cost. | It would triple such a stage's bill, and fail statements that fit. Nor is it a bound: a relay claims for all waiting reads before a sender has checked them against its limits (`Payments.claim`). |
 | Fail if the sum is not known. | The only sure bound is the stage's `max_usd`, which is usually all that is left. So a statement with a `maxUsd` would fail after any failed stage that read over a priced link, even one that only read more than it had declared. The manual promises that those go on. |
 
 **Left to try.**

@@ -33,7 +33,11 @@ public final class Allowances {
      * @param provisional true below {@link Capability#CLAIMED_ALLOWANCES}, where nothing is logged or billed
      * @param prices null unless the relay counts money, at {@link Capability#PRICED_ALLOWANCES}
      */
-    public record Grant(double margin, double usd, boolean provisional, @Nullable Prices prices) {
+    public record Grant(
+            double margin,
+            double usd,
+            boolean provisional,
+            @Nullable Prices prices) {
         public static final Grant FREE = new Grant(1, 0, false);
         public static final Grant PROVISIONAL = new Grant(1, 0, true);
 
@@ -50,7 +54,9 @@ public final class Allowances {
      */
     public record Prices(Map<String, Double> usdPerByte, double paidUsd) {
         public double usdPerByteOf(Collection<String> links) {
-            return links.stream().mapToDouble(link -> usdPerByte.getOrDefault(link, 0.0)).sum();
+            return links.stream()
+                    .mapToDouble(link -> usdPerByte.getOrDefault(link, 0.0))
+                    .sum();
         }
     }
 

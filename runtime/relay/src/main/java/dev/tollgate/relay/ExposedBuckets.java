@@ -74,13 +74,15 @@ final class ExposedBuckets implements AutoCloseable {
     }
 
     boolean anyForbids(ReadRoute route) {
-        return buckets.stream().anyMatch(bucket -> ExposedFolders.refusal(bucket.folder, route).isPresent());
+        return buckets.stream()
+                .anyMatch(bucket -> ExposedFolders.refusal(bucket.folder, route).isPresent());
     }
 
     /** Of the folders that forbid the route, those that lie in that place or hold it. */
     List<ExposedFolder> forbiddingAt(String path, ReadRoute route) {
         return buckets.stream()
-                .filter(bucket -> path.startsWith(pathOf(bucket)) || pathOf(bucket).startsWith(path))
+                .filter(bucket ->
+                        path.startsWith(pathOf(bucket)) || pathOf(bucket).startsWith(path))
                 .map(bucket -> bucket.folder)
                 .filter(folder -> ExposedFolders.refusal(folder, route).isPresent())
                 .toList();

@@ -25,7 +25,12 @@ final class ExposedFiles implements Origin {
 
     private record Found(StoredFile file, FileVersion version) {}
 
-    ExposedFiles(List<ExposedFolder> folders, ExposedBuckets buckets, WorkerExecutor disk, Digests digests, ServedVersions served) {
+    ExposedFiles(
+            List<ExposedFolder> folders,
+            ExposedBuckets buckets,
+            WorkerExecutor disk,
+            Digests digests,
+            ServedVersions served) {
         this.served = served;
         this.digests = digests;
         this.folders = new ExposedFolders(
@@ -74,11 +79,13 @@ final class ExposedFiles implements Origin {
                 ? null
                 : read.headers().get("If-Match");
         return buckets.named(read)
-                .map(object -> manifests.check(object, read.route()).compose(allowed -> buckets.find(
-                        object,
-                        last -> FileVersion.ofOwnCopy(last.stamps(), site)
-                                .etag()
-                                .equals(wanted))))
+                .map(object -> manifests
+                        .check(object, read.route())
+                        .compose(allowed -> buckets.find(
+                                object,
+                                last -> FileVersion.ofOwnCopy(last.stamps(), site)
+                                        .etag()
+                                        .equals(wanted))))
                 .orElseGet(() -> disk.executeBlocking(() -> onDisk(read), false));
     }
 

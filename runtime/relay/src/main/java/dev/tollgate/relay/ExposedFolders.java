@@ -122,8 +122,11 @@ final class ExposedFolders {
         Set<Object> holders = holders(nearestReal(place));
         return roots.entrySet().stream()
                 .filter(root -> refusal(root.getKey(), route).isPresent())
-                .filter(root -> identity(root.getValue()).filter(holders::contains).isPresent()
-                        || identity(place).filter(holders(nearestReal(root.getValue()))::contains).isPresent())
+                .filter(root ->
+                        identity(root.getValue()).filter(holders::contains).isPresent()
+                                || identity(place)
+                                        .filter(holders(nearestReal(root.getValue()))::contains)
+                                        .isPresent())
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -66,15 +66,20 @@ final class ManifestRules {
     }
 
     private void check(Set<IcebergPlaces.Table> tables, IcebergPlaces.Place own, ReadRoute route) {
-        for (IcebergPlaces.Place place : tables.stream().flatMap(table -> table.dataSeenFrom(own)).distinct().toList()) {
+        for (IcebergPlaces.Place place : tables.stream()
+                .flatMap(table -> table.dataSeenFrom(own))
+                .distinct()
+                .toList()) {
             List<ExposedFolder> forbidding = place.inBucket()
                     ? buckets.forbiddingAt(place.path(), route)
                     : folders.forbiddingAt(place.path(), route);
             if (!forbidding.isEmpty()) {
                 throw new ReadRefusal(
                         403,
-                        "This file of Iceberg's metadata may hold values of " + forbidding.get(0).name() + ". "
-                                + ExposedFolders.refusal(forbidding.get(0), route).orElseThrow());
+                        "This file of Iceberg's metadata may hold values of "
+                                + forbidding.get(0).name() + ". "
+                                + ExposedFolders.refusal(forbidding.get(0), route)
+                                        .orElseThrow());
             }
         }
     }

@@ -131,11 +131,17 @@ final class Payments {
             return;
         }
         for (Route route : List.copyOf(routes.values())) {
-            if (!waiting.isEmpty() && route.unanswered == 0 && !route.asking && !route.silent && paid.isInDoubt(route.way)) {
+            if (!waiting.isEmpty()
+                    && route.unanswered == 0
+                    && !route.asking
+                    && !route.silent
+                    && paid.isInDoubt(route.way)) {
                 ask(route, waiting.iterator().next().errands);
             }
         }
-        if (!busy && !waiting.isEmpty() && routes.values().stream().noneMatch(route -> route.asking || route.unanswered > 0)) {
+        if (!busy
+                && !waiting.isEmpty()
+                && routes.values().stream().noneMatch(route -> route.asking || route.unanswered > 0)) {
             decide();
         }
     }
@@ -207,7 +213,8 @@ final class Payments {
                 refuse(wish, unsettled());
             }
         }
-        Wish first = waiting.stream().filter(wish -> wish.sized != null).findFirst().orElse(null);
+        Wish first =
+                waiting.stream().filter(wish -> wish.sized != null).findFirst().orElse(null);
         if (waiting.size() < before) {
             step();
         } else if (first != null) {

@@ -69,7 +69,11 @@ record PermittedRead(PaidFetch upstream, HttpServerRequest request, String path)
                             untried.addFirst(detour.route);
                             return next();
                         }
-                        return hear(route, result.succeeded() ? Future.succeededFuture(result.result()) : Future.failedFuture(result.cause()));
+                        return hear(
+                                route,
+                                result.succeeded()
+                                        ? Future.succeededFuture(result.result())
+                                        : Future.failedFuture(result.cause()));
                     });
         }
 
@@ -98,7 +102,9 @@ record PermittedRead(PaidFetch upstream, HttpServerRequest request, String path)
             Future<Content> kept = earlier == null || wins ? answer : earlier;
             Future<Content> lost = wins ? earlier : answer;
             best = kept;
-            Future<Void> discarded = lost == null || lost.failed() ? Future.succeededFuture() : lost.result().discard(upstream.over());
+            Future<Void> discarded = lost == null || lost.failed()
+                    ? Future.succeededFuture()
+                    : lost.result().discard(upstream.over());
             if (untried.isEmpty() || upstream.over().isComplete()) {
                 return kept;
             }
@@ -125,7 +131,10 @@ record PermittedRead(PaidFetch upstream, HttpServerRequest request, String path)
                                     .mapToLong(String::length)
                                     .sum());
                     return upstream.fetch(new PaidFetch.Order(
-                            route, read, content -> charged(versioned(content, read), content.dataBytes(read), route), detours));
+                            route,
+                            read,
+                            content -> charged(versioned(content, read), content.dataBytes(read), route),
+                            detours));
                 })
                 .andThen(opened ->
                         route.opened(opened.succeeded() ? opened.result().dataBytes(read) : 0));

@@ -44,7 +44,10 @@ final class PinnedVersions {
         ReadRefusal keep(String etag) {
             String mark = FileVersion.markIn(etag);
             // A digest and a mark of one copy can name the same version, so each kind has its own pin.
-            return pin(pins, name.getMostSignificantBits() + mark.length(), hashOf(mark).getMostSignificantBits());
+            return pin(
+                    pins,
+                    name.getMostSignificantBits() + mark.length(),
+                    hashOf(mark).getMostSignificantBits());
         }
 
         /** The pinned ETag, if it is still at hand. */

@@ -39,7 +39,13 @@ final class ReadEndpoints {
     private final PinnedVersions versions;
     private final Pauses pauses = new Pauses(Monotonic.millis());
 
-    ReadEndpoints(Vertx vertx, LeaseWatches leases, Forwarder forwarder, ExposedFiles files, LinkMetrics metrics, PinnedVersions versions) {
+    ReadEndpoints(
+            Vertx vertx,
+            LeaseWatches leases,
+            Forwarder forwarder,
+            ExposedFiles files,
+            LinkMetrics metrics,
+            PinnedVersions versions) {
         this.versions = versions;
         this.metrics = metrics;
         this.files = files;
@@ -116,8 +122,12 @@ final class ReadEndpoints {
                     if (!pump.over().isComplete()) {
                         String path = file.group("path");
                         PaidFetch fetch = new PaidFetch(
-                                vertx.getOrCreateContext(), forwarder, bytes -> held.watch().claimResent(held.permit(), bytes), pump.over());
-                        PinnedVersions.File pinned = versions.fileOf(held.permit().traffic.pins, held.permit().id, input + " " + file.group("site"), path);
+                                vertx.getOrCreateContext(),
+                                forwarder,
+                                bytes -> held.watch().claimResent(held.permit(), bytes),
+                                pump.over());
+                        PinnedVersions.File pinned = versions.fileOf(
+                                held.permit().traffic.pins, held.permit().id, input + " " + file.group("site"), path);
                         pump.send(new PinnedRead(new PermittedRead(fetch, request, path), pinned).open(routes));
                     }
                     return pump;

@@ -127,7 +127,9 @@ final class Records {
             options.putHeader("Authorization", authorization);
         }
         if (post != null) {
-            options.setMethod(HttpMethod.POST).putHeader("Content-Type", "application/json").putHeader(Allowances.COUNTS_MONEY_HEADER, "1");
+            options.setMethod(HttpMethod.POST)
+                    .putHeader("Content-Type", "application/json")
+                    .putHeader(Allowances.COUNTS_MONEY_HEADER, "1");
         }
         return client.request(options)
                 .compose(request -> (post == null ? request.send() : request.send(post))

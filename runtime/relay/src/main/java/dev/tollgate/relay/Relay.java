@@ -122,7 +122,8 @@ public final class Relay implements AutoCloseable {
         Address bulk = Address.parse(requireNonNull(config.listen().bulk()));
         loops.listenForClients(bulk, () -> forwarder.listen(bulk));
         Address http = Address.parse(config.listen().http());
-        ReadEndpoints endpoints = new ReadEndpoints(vertx, leases, forwarder, files, new LinkMetrics(links, records), versions);
+        ReadEndpoints endpoints =
+                new ReadEndpoints(vertx, leases, forwarder, files, new LinkMetrics(links, records), versions);
         ClientConnections connections = new ClientConnections();
         vertx.setPeriodic(SWEEP_MS, timer -> connections.closeIdle(Monotonic.millis()));
         loops.listenForClients(

@@ -26,10 +26,12 @@ final class ServedVersions {
         if (Read.namesAVersion(read.headers()::get)) {
             return;
         }
-        UUID file = PinnedVersions.hashOf(read.route().flow(), "" + version.mark().length(), read.path());
+        UUID file =
+                PinnedVersions.hashOf(read.route().flow(), "" + version.mark().length(), read.path());
         boolean isFirst = isFirst(file, PinnedVersions.hashOf(version.mark()).getMostSignificantBits());
         // Of several copies, the reader's relay asks for the version first, and then names it in each range.
-        if (!isFirst && (Read.isBlindRange(read.headers()::get) || !read.headers().containsKey(Read.ONE_COPY))) {
+        if (!isFirst
+                && (Read.isBlindRange(read.headers()::get) || !read.headers().containsKey(Read.ONE_COPY))) {
             throw FileVersion.notTheFirst();
         }
     }

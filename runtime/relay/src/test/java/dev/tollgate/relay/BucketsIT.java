@@ -146,7 +146,8 @@ class BucketsIT {
 
     @Test
     void aManifestIsUnderTheRulesOfAPrefixThatItsTableWritesTo() throws Exception {
-        String lake = "s3a://" + S3Address.parse(server.url("lake")).bucket() + "/" + S3Address.parse(server.url("lake")).prefix();
+        String lake = "s3a://" + S3Address.parse(server.url("lake")).bucket() + "/"
+                + S3Address.parse(server.url("lake")).prefix();
         put("lake/apart/metadata/f00-m0.avro", "55555");
         expect(get("far", "d/apart/metadata/f00-m0.avro"), 200, "55555");
         put("lake/apart/metadata/00000-f00.metadata.json", """

@@ -74,7 +74,10 @@ class ChangingFilesTest {
         rig.admit("slow", 80, 60, "abc");
         write("2026-01-01T10:00:00.1Z");
         rig.admit("earlier", FAST_KBPS, 60, "abc");
-        staleTag = rig.get("c", "earlier/inputs/0/files/d/file").headers().firstValue("ETag").orElseThrow();
+        staleTag = rig.get("c", "earlier/inputs/0/files/d/file")
+                .headers()
+                .firstValue("ETag")
+                .orElseThrow();
         write("2026-01-01T12:00:00.5Z");
     }
 

@@ -79,7 +79,8 @@ class OneVersionTest {
         HttpResponse<byte[]> whole = rig.get("c", "q" + FILE);
         assertThat(whole.body()).asString().isEqualTo("new");
         String etag = whole.headers().firstValue("ETag").orElseThrow();
-        assertThat(rig.get("c", "q" + FILE, "Range", "bytes=1-", "If-Match", etag).body())
+        assertThat(rig.get("c", "q" + FILE, "Range", "bytes=1-", "If-Match", etag)
+                        .body())
                 .asString()
                 .isEqualTo("ew");
         assertThat(List.of(range("c", "q"), range("c", "later"))).containsExactly(412, 206);
@@ -104,6 +105,8 @@ class OneVersionTest {
 
     private void replace(String contents) throws Exception {
         Files.move(
-                Files.writeString(data.resolve("draft"), contents), data.resolve("file"), StandardCopyOption.ATOMIC_MOVE);
+                Files.writeString(data.resolve("draft"), contents),
+                data.resolve("file"),
+                StandardCopyOption.ATOMIC_MOVE);
     }
 }

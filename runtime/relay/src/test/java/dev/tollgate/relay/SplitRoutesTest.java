@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import dev.tollgate.relay.link.ReceiveWindow;
+import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.InputStream;
 import java.nio.channels.FileChannel;
@@ -161,14 +162,24 @@ class SplitRoutesTest {
         assertThat(rig.timesAsked("q/allowance")).isEqualTo(1);
     }
 
-    /** The link loses what it carries, and then its only sender forgets that. */
     @Test
     void aSenderThatHasLostItsCountIsTakenToHaveSentOneWindow() throws Exception {
+        assertThat(billedAfterLosing(ReceiveWindow.ROOM_BYTES)).isBetween(1L << 20, (1L << 20) + (32 << 10));
+    }
+
+    @Test
+    @KnownBug("NEW5082")
+    void allThatALinkLostIsCountedAfterItsSenderRestarts() throws Exception {
+        assertThat(billedAfterLosing(BYTES)).isGreaterThanOrEqualTo(BYTES);
+    }
+
+    /** The link loses at least so many bytes of a file, its only sender restarts, and the file is read again. */
+    private long billedAfterLosing(int bytes) throws Exception {
         Files.write(atB.resolve("own"), new byte[BYTES]);
         rig.margin = 0;
         admit("bc");
         try (InputStream broken = rig.open("c", FOLDER + "own")) {
-            while (wire.sentBytes() < ReceiveWindow.ROOM_BYTES) {
+            while (wire.sentBytes() < bytes) {
                 Thread.sleep(10);
             }
             rig.restart("b");
@@ -179,7 +190,7 @@ class SplitRoutesTest {
         try (InputStream again = rig.open("c", FOLDER + "own")) {
             assertThat(again.readAllBytes()).hasSize(BYTES);
         }
-        assertThat(rig.resentBytes.get("b>c")).isBetween(1L << 20, (1L << 20) + (32 << 10));
+        return rig.resentBytes.getOrDefault("b>c", 0L);
     }
 
     private void admit(String... routes) {

@@ -190,7 +190,10 @@ final class ThreeRelays implements AutoCloseable {
     private static Topology topology(double ab, double bc, double ac, double usdPerGb) {
         return new Topology(
                 SITES.stream().map(name -> new Site(name, name, 1, 1)).toList(),
-                List.of(new Link("a", "b", ab, usdPerGb, 1), new Link("b", "c", bc, usdPerGb, 1), new Link("a", "c", ac, usdPerGb, 1)));
+                List.of(
+                        new Link("a", "b", ab, usdPerGb, 1),
+                        new Link("b", "c", bc, usdPerGb, 1),
+                        new Link("a", "c", ac, usdPerGb, 1)));
     }
 
     NodeConfig.Listen at(String site) {
@@ -350,7 +353,11 @@ final class ThreeRelays implements AutoCloseable {
         }
         int status = wins ? claimsAnswer : 402;
         Object body = status == 200
-                ? new Allowances.Grant(margin, logs ? margin : 0, !logs, logs && statesPrices ? prices(id, claim.get("site").asText()) : null)
+                ? new Allowances.Grant(
+                        margin,
+                        logs ? margin : 0,
+                        !logs,
+                        logs && statesPrices ? prices(id, claim.get("site").asText()) : null)
                 : Map.of("detail", "The cluster says " + status);
         request.response().setStatusCode(status).end(Buffer.buffer(Json.bytes(body)));
     }

@@ -149,11 +149,14 @@ class RelayMoneyIT {
                 .PUT(HttpRequest.BodyPublishers.ofString(query))
                 .header("Content-Type", "application/json"));
         JsonNode placement = Json.parseReply(response.body(), JsonNode.class).path("placement");
-        assertThat(placement.path("parts")).as(new String(response.body(), UTF_8)).hasSize(2);
+        assertThat(placement.path("parts"))
+                .as(new String(response.body(), UTF_8))
+                .hasSize(2);
 
         assertThat(read("b", "routes:q", 0, MB)).isEqualTo(206);
         assertThat(billedUsd("routes")).isCloseTo(1.25 * placement.get("usd").asDouble() + 3 * 0.262144, within(1e-3));
-        send(HttpRequest.newBuilder(url("a-agent-1", "queries/routes:q/complete")).POST(HttpRequest.BodyPublishers.noBody()));
+        send(HttpRequest.newBuilder(url("a-agent-1", "queries/routes:q/complete"))
+                .POST(HttpRequest.BodyPublishers.noBody()));
     }
 
     private static String input(String site, int bytes) {

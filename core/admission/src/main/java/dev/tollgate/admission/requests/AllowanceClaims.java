@@ -264,7 +264,8 @@ public final class AllowanceClaims {
             Allowances.Prices prices = isPriced(caller.request)
                     ? allowancesOf(caller.request).pricesAt(key.site, won.margin(), states.estate())
                     : null;
-            caller.reply.accept(new Answer.Allowed(new Allowances.Grant(won.margin(), won.microUsd() / 1e6, false, prices)));
+            caller.reply.accept(
+                    new Answer.Allowed(new Allowances.Grant(won.margin(), won.microUsd() / 1e6, false, prices)));
         }
     }
 

@@ -129,7 +129,8 @@ public final class Forwarder {
             count.hear(paid);
             if (paid.asksForCounts()) {
                 pump.send(askSenders(read, pump.over())
-                        .map(earlier -> Carried.answer(Stream.concat(earlier.stream(), Stream.of(count.carried())).toList())));
+                        .map(earlier -> Carried.answer(Stream.concat(earlier.stream(), Stream.of(count.carried()))
+                                .toList())));
                 return;
             }
         }
@@ -239,7 +240,9 @@ public final class Forwarder {
                         rest -> fetch.askAgain(rest, RESUME_PATIENCE_MS, new IOException("the connection broke"))))
                 .recover(fault -> {
                     var refusal = new ReadRefusal(
-                            502, config.get().site() + " cannot read from " + upstream.here().site() + ": " + fault.getMessage());
+                            502,
+                            config.get().site() + " cannot read from "
+                                    + upstream.here().site() + ": " + fault.getMessage());
                     return Future.failedFuture(fetch.hasLeft ? refusal : refusal.of(Unsent.NOTHING));
                 });
     }

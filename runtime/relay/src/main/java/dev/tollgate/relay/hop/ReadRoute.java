@@ -116,7 +116,14 @@ public record ReadRoute(
     ReadRoute unlimited() {
         Allowance ample = new Allowance(Long.MAX_VALUE / 4, 0);
         return new ReadRoute(
-                flow, tenant, rank, weights, tally, paid, stops.stream().map(stop -> stop.with(ample)).toList(), at);
+                flow,
+                tenant,
+                rank,
+                weights,
+                tally,
+                paid,
+                stops.stream().map(stop -> stop.with(ample)).toList(),
+                at);
     }
 
     /** For a request that is made again, so that the bytes which were lost may be sent again. */

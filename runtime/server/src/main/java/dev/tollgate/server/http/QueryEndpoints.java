@@ -281,8 +281,13 @@ final class QueryEndpoints {
         exchange.caller().checkOwns(id);
         Claim claim = Json.parse(exchange.body(), Claim.class);
         if (cluster.estate().has(Capability.CLAIMED_ALLOWANCES)) {
-            Request request =
-                    new Request.ClaimAllowance(id, claim.site(), claim.run(), claim.scale(), claim.resentBytes(), exchange.visit().hasHeader(Allowances.COUNTS_MONEY_HEADER));
+            Request request = new Request.ClaimAllowance(
+                    id,
+                    claim.site(),
+                    claim.run(),
+                    claim.scale(),
+                    claim.resentBytes(),
+                    exchange.visit().hasHeader(Allowances.COUNTS_MONEY_HEADER));
             askHome(id, request, exchange.deadline(), exchange::respond);
         } else {
             exchange.respond(Response.ok(Allowances.Grant.PROVISIONAL));

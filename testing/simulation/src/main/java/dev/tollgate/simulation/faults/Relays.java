@@ -50,7 +50,12 @@ final class Relays implements Watcher {
 
     private void claim(int cell, String id, List<String> route) {
         Request.ClaimAllowance claim = new Request.ClaimAllowance(
-                id, route.get(route.size() - 1), ++runs, dice.chance(0.5) ? 1 : dice.scale(1, 1e6), Map.of(), runs % 3 > 0);
+                id,
+                route.get(route.size() - 1),
+                ++runs,
+                dice.chance(0.5) ? 1 : dice.scale(1, 1e6),
+                Map.of(),
+                runs % 3 > 0);
         for (int copy = dice.between(1, 3); copy > 0; copy--) {
             calls.plan(
                     world.scheduler().now() + dice.span(0.001, 3),
@@ -71,7 +76,8 @@ final class Relays implements Watcher {
             long bytes = (long) (Math.pow(30, 4.0 + round) / first.scale());
             Map<String, Long> byLink =
                     Allowances.links(route).stream().collect(Collectors.toMap(link -> link, link -> bytes));
-            Request more = new Request.ClaimAllowance(first.id(), first.site(), first.run(), first.scale(), byLink, first.countsMoney());
+            Request more = new Request.ClaimAllowance(
+                    first.id(), first.site(), first.run(), first.scale(), byLink, first.countsMoney());
             calls.plan(
                     world.scheduler().now() + round * 20L * Timeline.MILLISECOND,
                     () -> world.ask(world.group(cell).siteOf(0), cell, more, answer -> {}));
