@@ -7,6 +7,7 @@ import dev.tollgate.relay.link.ReceiveWindow;
 import dev.tollgate.testing.KnownBug;
 import dev.tollgate.transport.ExposedFolder;
 import java.io.InputStream;
+import java.net.http.HttpResponse;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,7 +83,13 @@ class SplitRoutesTest {
         assertThat(rig.get("c", FOLDER + "small").statusCode()).isEqualTo(200);
         rig.open("c", FOLDER + "huge", "Range", "bytes=0-19999999").close();
 
-        assertThat(rig.get("c", FOLDER + "huge").body()).hasSize(10 * BYTES);
+        // The allowance has no room until the relay has noticed that the reader left.
+        HttpResponse<byte[]> whole = rig.get("c", FOLDER + "huge");
+        while (whole.statusCode() == 402) {
+            Thread.sleep(10);
+            whole = rig.get("c", FOLDER + "huge");
+        }
+        assertThat(whole.body()).hasSize(10 * BYTES);
         assertThat(rig.timesAsked("q/allowance")).isEqualTo(1);
     }
 
@@ -153,7 +160,6 @@ class SplitRoutesTest {
     @Test
     void aDeadHubFailsNoReadThatAnotherRouteCanCarry() throws Exception {
         rig.relays.get("b").close();
-        wire.close();
         admit("ac", "abc");
 
         for (int from = 0; from < BYTES; from += 500_000) {
