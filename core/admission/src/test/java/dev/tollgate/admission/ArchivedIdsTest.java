@@ -11,6 +11,7 @@ import dev.tollgate.model.Input;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -35,6 +36,24 @@ class ArchivedIdsTest {
 
         assertThat(answers)
                 .containsExactly(new Answer.Recorded(cell.history.find("job").record()));
+    }
+
+    @Test
+    @KnownBug("NEW5160")
+    void aShrinkOfAnOldLeaseReadsNothingOnTheLeadersThread() {
+        OneCell cell = new OneCell(TOPOLOGY, FirstCopyPricing.POLICY);
+        cell.submit(0, Query.of("old", 100, List.of(Input.of(List.of("a"), 0, 100))), 1000);
+        cell.at(
+                1,
+                () -> cell.leader.request(
+                        new Request.Amend(new Topology(List.of(new Site("a", "r", 1, 10)), List.of()), 1),
+                        unheard -> {},
+                        cell.now()));
+        cell.submit(
+                2, Query.of("less", 100, List.of(Input.of(List.of("a"), 0, 50))).withReplaces("old"), 1000);
+        cell.runUntil(5);
+
+        assertThat(cell.readInFull).isEmpty();
     }
 
     @Test

@@ -20,6 +20,9 @@ public record Decided(@Nullable Query query, Decision decision, Lease.@Nullable 
 
     /** The record of a settled ID. */
     public QueryRecord record() {
+        if (!settled()) {
+            throw new IllegalStateException("Only the ledger knows the lease of " + decision.id() + ".");
+        }
         return new QueryRecord(decision, ending == null ? null : new Lease(ending, 0));
     }
 }

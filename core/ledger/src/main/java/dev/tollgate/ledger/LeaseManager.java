@@ -187,12 +187,19 @@ final class LeaseManager {
         return decisions.submitterOf(held);
     }
 
+    /** An old ID's look-up may wait for the disk, so a replica that answers nobody makes none. */
     Outcome read(String id) {
         Leases.Held held = live(id);
         if (held != null) {
             return found(held, false);
         }
-        return requireNonNullElse(history.peek(id), UNKNOWN);
+        return reports ? requireNonNullElse(history.peek(id), UNKNOWN) : UNREPORTED;
+    }
+
+    /** For a record whose effect depends on whether the ID is decided. */
+    private Outcome lookUp(String id) {
+        Outcome known = read(id);
+        return reports || leases.find(id) != null ? known : requireNonNullElse(history.peek(id), UNKNOWN);
     }
 
     /** The record that keeps another decision out, which only a race between the leader's own entries asks for. */
@@ -201,7 +208,7 @@ final class LeaseManager {
         if (leases.find(id) == null && history.isSurelyNew(id)) {
             return null;
         }
-        Outcome known = read(id);
+        Outcome known = lookUp(id);
         if (known instanceof Outcome.Settled) {
             return found(requireNonNull(history.find(id)));
         }
@@ -436,6 +443,12 @@ final class LeaseManager {
 
     /** Returns {@link Outcome.Unknown} if the ID has no decision. */
     Outcome cancel(Entry.Cancel cancel) {
+        boolean wasHeld = leases.find(cancel.id()) != null;
+        Outcome outcome = cancelLease(cancel);
+        return wasHeld || reports ? outcome : lookUp(cancel.id());
+    }
+
+    private Outcome cancelLease(Entry.Cancel cancel) {
         if (isAnotherCallers(cancel.id(), cancel.holder())) {
             return endForAnother(cancel.id(), Lease.State.CANCELLED, null);
         }

@@ -26,10 +26,14 @@ final class Inbox {
     /** A node has stopped waiting for an answer this long after the request's own timeout. */
     private static final long GIVEN_UP_AFTER_MS = 2000;
 
-    /** A request, and where its answer goes. */
-    record Call(Request request, @Nullable Screening screening, Consumer<Answer> reply) {
+    /**
+     * A request, and where its answer goes.
+     *
+     * @param lookedUp whether it has come back from {@link OldIds}
+     */
+    record Call(Request request, @Nullable Screening screening, Consumer<Answer> reply, boolean lookedUp) {
         Call(Request request, Consumer<Answer> reply) {
-            this(request, null, reply);
+            this(request, null, reply, false);
         }
     }
 

@@ -10,10 +10,12 @@ import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Batch;
 import dev.tollgate.model.Estate;
 import dev.tollgate.replica.raft.Consensus;
+import dev.tollgate.replica.raft.machine.Pulse;
 import dev.tollgate.replica.raft.ratis.Epochs;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.Shed;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -92,6 +95,8 @@ final class LeaderThread implements AutoCloseable {
     private final int cells;
     private final Thread thread;
     private final Replies replies;
+    private final OldIds oldIds;
+    private final AtomicLong turns = new AtomicLong();
     private volatile long epoch = NO_EPOCH;
     private volatile boolean closed;
     /** It takes a turn after its rest, and so need not be woken. */
@@ -118,6 +123,7 @@ final class LeaderThread implements AutoCloseable {
         thread = Threads.named("leader").newThread(this::run);
         thread.setUncaughtExceptionHandler((dead, cause) -> onDeath.accept(cause));
         replies = new Replies(thread);
+        oldIds = new OldIds(consensus::history);
     }
 
     void start() {
@@ -125,12 +131,16 @@ final class LeaderThread implements AutoCloseable {
     }
 
     void request(Request request, Consumer<Answer> reply) {
+        request(request, reply, false);
+    }
+
+    private void request(Request request, Consumer<Answer> reply, boolean lookedUp) {
         if (closed || !consensus.elected()) {
             reply.accept(NOT_LEADING);
         } else if (isShed(request)) {
             shed.add(Shed.LEADER_BEHIND);
             reply.accept(Answer.OVERLOADED);
-        } else if (!enqueue(request, reply)) {
+        } else if (!enqueue(request, reply, lookedUp)) {
             shed.add(Shed.LEADER_BEHIND);
             reply.accept(Inbox.TOO_MANY);
         } else if (closed) {
@@ -145,18 +155,27 @@ final class LeaderThread implements AutoCloseable {
         return tenant != null && shedTenants.contains(tenant);
     }
 
-    private boolean enqueue(Request request, Consumer<Answer> reply) {
+    private boolean enqueue(Request request, Consumer<Answer> reply, boolean lookedUp) {
         if (request instanceof Request.Submit submit) {
             consensus.history().expect(submit.query().id());
         }
         Estate known = estate;
-        return inbox.offer(new Inbox.Call(request, known == null ? null : Screening.of(request, known), reply));
+        return inbox.offer(
+                new Inbox.Call(request, known == null ? null : Screening.of(request, known), reply, lookedUp));
     }
 
     void receive(Message message) {
         if (epoch != NO_EPOCH && inbox.messages.offer(message)) {
             wake();
         }
+    }
+
+    /** Null unless the thread runs. It takes ten turns a second even while this replica only follows. */
+    @Nullable
+    Pulse pulse() {
+        return thread.isAlive()
+                ? new Pulse(turns.get(), ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId()))
+                : null;
     }
 
     boolean leads(long ofEpoch) {
@@ -184,6 +203,7 @@ final class LeaderThread implements AutoCloseable {
         procFolder = Threads.procFolder();
         try {
             while (!closed) {
+                turns.lazySet(turns.get() + 1);
                 long beganAt = nowMicros();
                 long sleepMicros = Math.min(safeTurn(), nowMicros() + MAX_SLEEP_MICROS) - nowMicros();
                 long nextBeat = leader == null ? beganAt : beganAt + leader.beat();
@@ -274,7 +294,17 @@ final class LeaderThread implements AutoCloseable {
 
     /** Each input is dated after it is taken, so that nothing seems to have arrived earlier than it did. */
     private long serve(Leader serving) {
-        Consumer<Inbox.Call> ask = call -> ask(serving, call);
+        Predicate<String> holdsLease = serving::holdsLease;
+        Consumer<Inbox.Call> ask = call -> {
+            if (call.lookedUp() || !oldIds.mayWaitForDisk(call.request(), holdsLease)) {
+                ask(serving, call);
+            } else {
+                oldIds.lookUp(call.request(), () -> request(call.request(), call.reply(), true), () -> {
+                    shed.add(Shed.LEADER_BEHIND);
+                    call.reply().accept(OldIds.TOO_MANY);
+                });
+            }
+        };
         inbox.messages.take(MESSAGES_PER_TURN, message -> serving.receive(message, nowMicros()));
         inbox.takeOthers(new Standing(serving), ask);
         inbox.takeQueries(QUERIES_PER_TURN, ask);
@@ -328,6 +358,7 @@ final class LeaderThread implements AutoCloseable {
     @Override
     public void close() {
         closed = true;
+        oldIds.close();
         wake();
     }
 }

@@ -31,6 +31,7 @@ import dev.tollgate.replica.archive.Grace;
 import dev.tollgate.replica.archive.WholeHistory;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.raft.machine.ConsensusListener;
+import dev.tollgate.replica.raft.machine.Pulse;
 import dev.tollgate.replica.raft.peers.CoreSupply;
 import dev.tollgate.replica.raft.peers.Duty;
 import dev.tollgate.replica.raft.peers.Members;
@@ -598,6 +599,11 @@ public final class Replica implements AutoCloseable {
         @Override
         public @Nullable Path leaderThread() {
             return leaderThread.procFolder;
+        }
+
+        @Override
+        public @Nullable Pulse leaderPulse() {
+            return leaderThread.pulse();
         }
 
         @Override

@@ -11,6 +11,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -56,6 +58,32 @@ class HalfAliveTest {
 
             TestCell.awaitTrue(() -> Stream.of(1, 2)
                     .anyMatch(replica -> cell.ask(replica, new Request.Sync()) instanceof Answer.Synced));
+        }
+    }
+
+    @Test
+    void aLeaderWhoseThreadIsBlockedMakesWayAndSaysWhy() throws IOException {
+        CompletableFuture<Void> diskAnswers = new CompletableFuture<>();
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            cell.admit("before", 1);
+            int stuck = TestCell.await(() -> {
+                int leader = cell.leader();
+                CompletableFuture<Boolean> onItsThread = new CompletableFuture<>();
+                cell.get(leader).request(new Request.Sync(), answer -> {
+                    onItsThread.complete(answer instanceof Answer.Synced);
+                    if (answer instanceof Answer.Synced) {
+                        diskAnswers.join();
+                    }
+                });
+                return onItsThread.join() ? Optional.of(leader) : Optional.empty();
+            });
+            try {
+                cell.awaitObstacle(stuck, "has been blocked");
+                TestCell.awaitTrue(() -> Stream.of((stuck + 1) % 3, (stuck + 2) % 3)
+                        .anyMatch(replica -> cell.ask(replica, new Request.Sync()) instanceof Answer.Synced));
+            } finally {
+                diskAnswers.complete(null);
+            }
         }
     }
 

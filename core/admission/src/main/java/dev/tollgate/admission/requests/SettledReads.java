@@ -44,7 +44,7 @@ final class SettledReads {
                     if (settled == null) {
                         recall(id, reply, answer, new Answer.Unknown(id));
                     } else {
-                        reply.accept(answer.apply(found(settled)));
+                        reply.accept(answerIfSettled(settled, answer));
                     }
                 },
                 () -> reply.accept(TOO_MANY_READS));
@@ -65,13 +65,16 @@ final class SettledReads {
     private Answer recalled(String id, Function<Outcome.Found, Answer> answer, Answer ifAbsent) {
         try {
             Decided decided = decisions.recall(id);
-            return decided == null || !decided.settled() ? ifAbsent : answer.apply(found(decided));
+            return decided == null ? ifAbsent : answerIfSettled(decided, answer);
         } catch (ArchiveException unreadable) {
             return Answer.ARCHIVE_UNREADABLE;
         }
     }
 
-    private static Outcome.Found found(Decided settled) {
-        return new Outcome.Found(settled.query(), settled.record(), false);
+    /** The history follows the next leader too. A lease that this one does not know of shows that it has been deposed. */
+    private static Answer answerIfSettled(Decided decided, Function<Outcome.Found, Answer> answer) {
+        return decided.settled()
+                ? answer.apply(new Outcome.Found(decided.query(), decided.record(), false))
+                : Answer.RESIGNED;
     }
 }

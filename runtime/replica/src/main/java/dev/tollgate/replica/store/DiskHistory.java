@@ -261,6 +261,11 @@ public final class DiskHistory implements History, AutoCloseable {
         return absences.contains(id) ? null : use(open -> open.peek(id)).orElse(null);
     }
 
+    /** Whether {@link #peek} might wait for a page of the index. Once any thread has peeked, it does not for a while. */
+    public boolean mayWaitForDisk(String id) {
+        return inSegments(store -> store.needsPages(id), false);
+    }
+
     /** It sees only those that {@link #events} has given, or could. Null also if the ID has been left to the archive. */
     public Event.@Nullable Admit admission(String id) {
         return use(open -> open.admission(id)).orElse(null);

@@ -47,6 +47,7 @@ final class IdIndex implements Closeable {
             Executors.newFixedThreadPool(MERGES_AT_ONCE, Threads.named("history-merger"));
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
     private final IdTable recent = new IdTable();
+    private final SearchCache searches = new SearchCache();
     private final Set<IdRun> merging = new HashSet<>();
 
     /** In order. Whoever replaces the list holds this object's monitor, and the write lock. */
@@ -68,6 +69,25 @@ final class IdIndex implements Closeable {
 
     long get(String id) throws IOException {
         return getAll(List.of(id))[0];
+    }
+
+    /** Whether {@link #get} might read a page. */
+    boolean needsPages(String id) throws IOException {
+        if (runs.isEmpty()) {
+            return false;
+        }
+        IdKey key = IdKey.of(id);
+        lock.readLock().lock();
+        try {
+            for (int at = 0; at < runs.size() && !closed; at++) {
+                if (runs.get(at).mayHave(key) && !searches.has(runs.get(at), key)) {
+                    return true;
+                }
+            }
+            return false;
+        } finally {
+            lock.readLock().unlock();
+        }
     }
 
     long[] getAll(List<String> ids) throws IOException {
@@ -100,7 +120,7 @@ final class IdIndex implements Closeable {
             for (int key = from; key < to; key++) {
                 long state = recent.get(keys[key]);
                 for (int at = all.size() - 1; at >= 0 && !IdState.isComplete(state); at--) {
-                    state = IdState.combine(state, all.get(at).get(keys[key]));
+                    state = IdState.combine(state, searches.get(all.get(at), keys[key]));
                 }
                 states[key] = state;
             }

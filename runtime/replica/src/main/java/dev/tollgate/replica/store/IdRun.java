@@ -75,17 +75,18 @@ final class IdRun implements Closeable {
         }
     }
 
-    /** Returns an {@link IdState}. */
-    long get(IdKey key) throws IOException {
-        return filter.mayHave(key) ? search(key) : IdState.UNKNOWN;
+    /** It reads only the filter. */
+    boolean mayHave(IdKey key) throws IOException {
+        return filter.mayHave(key);
     }
 
-    /** Brings what {@link #get} reads first into the processor's cache. The result means nothing. */
+    /** Brings what {@link #mayHave} reads into the processor's cache. The result means nothing. */
     long touch(IdKey key) {
         return filter.touch(key);
     }
 
-    private long search(IdKey key) throws IOException {
+    /** Returns an {@link IdState}. It reads pages, which in an old cell are on the disk. */
+    long search(IdKey key) throws IOException {
         byte[] bytes = new byte[PAGE_BYTES];
         long first = 0;
         long last = pages - 1;

@@ -174,6 +174,10 @@ final class SegmentStore implements Closeable {
         return index.get(id);
     }
 
+    boolean needsPages(String id) throws IOException {
+        return index.needsPages(id);
+    }
+
     Set<String> unknownAmong(List<String> ids) throws IOException {
         long[] states = index.getAll(ids);
         Set<String> unknown = new HashSet<>(2 * ids.size());

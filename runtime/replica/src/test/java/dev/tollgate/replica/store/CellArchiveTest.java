@@ -75,7 +75,7 @@ class CellArchiveTest {
         assertThat(all(found)).isEqualTo(Histories.all(history));
         assertThat(found.list(CellArchive.NEWEST)).hasSizeLessThan(12);
         try (IdRun ids = found.fetchIds(found.segments().get(0), root)) {
-            assertThat(IdState.seq(ids.get(IdKey.of("q3")))).isEqualTo(3);
+            assertThat(IdState.seq(new SearchCache().get(ids, IdKey.of("q3")))).isEqualTo(3);
         }
     }
 

@@ -37,7 +37,8 @@ class IdIndexTest {
         }
         try (IdRun run = table.write(folder, Histories.OWNER, 1, keys.size())) {
             for (int at = 0; at < keys.size(); at++) {
-                assertThat(run.get(keys.get(at))).isEqualTo(at % 2 == 0 ? IdState.admitted(at + 1L) : IdState.UNKNOWN);
+                assertThat(new SearchCache().get(run, keys.get(at)))
+                        .isEqualTo(at % 2 == 0 ? IdState.admitted(at + 1L) : IdState.UNKNOWN);
             }
         }
     }

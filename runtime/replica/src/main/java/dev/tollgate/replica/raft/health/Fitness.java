@@ -1,5 +1,6 @@
 package dev.tollgate.replica.raft.health;
 
+import dev.tollgate.replica.raft.machine.Pulse;
 import dev.tollgate.replica.raft.peers.Members;
 import dev.tollgate.replica.raft.peers.PeerStatus;
 import dev.tollgate.replica.raft.peers.StatusPoller;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,6 +37,12 @@ public final class Fitness {
 
     /** One batch can take seconds, as when very many leases expire. */
     static final int LEDGER_LOOKS = 40;
+
+    /**
+     * A thread that computes may only be slow, as when it takes up a large cell, and then its successor would be as slow. One
+     * that does not even compute is blocked, and gets {@link #DISK_LOOKS}.
+     */
+    static final int TURN_LOOKS = 120;
 
     private static final long ANSWER_NANOS = TimeUnit.SECONDS.toNanos(3);
     private static final long TRANSFER_MS = 1500;
@@ -65,6 +73,9 @@ public final class Fitness {
     private final StatusPoller poller;
     private final Standstill disk = new Standstill();
     private final Standstill ledger = new Standstill();
+    private final Standstill leaderCpu = new Standstill();
+    private final Standstill leaderTurns = new Standstill();
+    private final Supplier<@Nullable Pulse> pulse;
     private final Pace pace = new Pace();
     private long nextLookMs = Monotonic.millis();
     private long loggedByLastLook;
@@ -81,7 +92,9 @@ public final class Fitness {
     private volatile long distrustedUntilNanos = System.nanoTime();
     private long transferredNanos = System.nanoTime() - ANSWER_NANOS;
 
-    public Fitness(LocalLog log, StatusPoller poller, Sensors sensors, Runnable writeEntry) {
+    public Fitness(
+            LocalLog log, StatusPoller poller, Sensors sensors, Supplier<@Nullable Pulse> pulse, Runnable writeEntry) {
+        this.pulse = pulse;
         this.log = log;
         this.poller = poller;
         this.sensors = sensors;
@@ -143,11 +156,7 @@ public final class Fitness {
     /** Returns the milliseconds until the next step. */
     public long step(Members members, boolean filesAreDamaged) throws IOException {
         damaged = filesAreDamaged;
-        boolean diskHangs = disk.look(log.syncedIndex(), log.last().index()) >= DISK_LOOKS;
-        boolean ledgerHangs = ledger.look(log.applied().index(), log.committedIndex()) >= LEDGER_LOOKS;
-        stall = diskHangs
-                ? "its disk has synced nothing for " + DISK_LOOKS * LOOK_MS / 1000 + " s or more"
-                : ledgerHangs ? "it has applied nothing for " + LEDGER_LOOKS * LOOK_MS / 1000 + " s or more" : null;
+        stall = lookForStall();
         long nowMs = Monotonic.millis();
         pace.look(nowMs - nextLookMs, log.syncedIndex() < loggedByLastLook, log.leads(), nowMs);
         loggedByLastLook = log.last().index();
@@ -163,6 +172,26 @@ public final class Fitness {
         }
         nextLookMs = Monotonic.millis() + LOOK_MS;
         return LOOK_MS;
+    }
+
+    private @Nullable String lookForStall() {
+        Pulse now = pulse.get();
+        boolean diskHangs = disk.look(log.syncedIndex(), log.last().index()) >= DISK_LOOKS;
+        boolean ledgerHangs = ledger.look(log.applied().index(), log.committedIndex()) >= LEDGER_LOOKS;
+        boolean makesNoTurn = now != null && leaderTurns.look(now.turns(), Long.MAX_VALUE) >= TURN_LOOKS;
+        boolean isBlocked = now != null && leaderCpu.look(now.turns() + now.cpuNanos(), Long.MAX_VALUE) >= DISK_LOOKS;
+        if (diskHangs) {
+            return "its disk has synced nothing" + lasting(DISK_LOOKS);
+        } else if (ledgerHangs) {
+            return "it has applied nothing" + lasting(LEDGER_LOOKS);
+        } else if (isBlocked) {
+            return "the thread that leads has been blocked, perhaps by the disk," + lasting(DISK_LOOKS);
+        }
+        return makesNoTurn ? "the thread that leads has ended no turn" + lasting(TURN_LOOKS) : null;
+    }
+
+    private static String lasting(int looks) {
+        return " for " + looks * LOOK_MS / 1000 + " s or more";
     }
 
     /** Only if a majority could commit without this replica. Where all are slow, another leader would do no better. */

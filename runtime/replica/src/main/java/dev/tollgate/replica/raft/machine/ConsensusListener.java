@@ -44,6 +44,11 @@ public interface ConsensusListener {
     /** Another replica's figure, which it gave after that monotonic time. */
     default void heardOfGrace(long askedMs, long leftMs) {}
 
+    /** Null unless a thread is ready to lead. */
+    default @Nullable Pulse leaderPulse() {
+        return null;
+    }
+
     /** The folder under /proc of the thread that leads, if it has one. */
     default @Nullable Path leaderThread() {
         return null;
