@@ -10,7 +10,7 @@ package dev.tollgate.model;
  * needs no capability only if it may be lost without harm. Refuse a user's new field below its level, with {@code
  * requireFor}. Packed records store their fields by position, so add a field only at the end.
  *
- * <p>testing/upgrade/check upgrades a cluster of the last release under load, and {@code StoredClustersIT} opens the
+ * <p>testing/upgrade/check upgrades clusters of the last two releases under load, and {@code StoredClustersIT} opens the
  * folders that each release wrote.
  */
 public enum Capability {
@@ -159,7 +159,16 @@ public enum Capability {
     STANDBYS(FeatureLevel.FIVE),
 
     /** A new cell can be the next generation of a fenced one, and answer that cell's IDs from its archive. */
-    RESTORED_CELLS(FeatureLevel.FIVE);
+    RESTORED_CELLS(FeatureLevel.FIVE),
+
+    /** A version may hold back the admissions of tenants that the next one puts under a quota. */
+    JOINING_TENANTS(FeatureLevel.SIX),
+
+    /** A caller can say that it is not the holder, so that the room of a query with no label is kept too. */
+    DISCLAIMED_ENDINGS(FeatureLevel.SIX),
+
+    /** A record says when only its tenant made a query preemptible, and then does not tell its caller to run. */
+    UNRESERVED_LEASES(FeatureLevel.SIX);
 
     private final int level;
 
