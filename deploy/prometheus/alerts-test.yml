@@ -179,12 +179,14 @@ tests:
       - {series: 'tollgate_archive_behind{node="a"}', values: 1x10}
       - {series: 'tollgate_archive_behind{node="b"}', values: 1x3 0x6}
       - {series: 'tollgate_archive_damaged{node="c"}', values: 1x10}
+      - {series: 'tollgate_archive_grace_withheld{node="d"}', values: 1x10}
     promql_expr_test:
       - expr: *firing
         eval_time: 6m
         exp_samples:
           - {labels: '{alertname="TollgateArchiveBehind", node="a"}', value: 1}
           - {labels: '{alertname="TollgateArchiveDamaged", node="c"}', value: 1}
+          - {labels: '{alertname="TollgateGraceWithheld", node="d"}', value: 1}
 
   - name: no targets
     interval: 1m

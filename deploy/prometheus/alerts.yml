@@ -137,6 +137,12 @@ groups:
         annotations:
           summary: "The archive of the cell that {{ $labels.node }} leads is behind. 'tollgate status' says why."
 
+      - alert: TollgateGraceWithheld
+        expr: max by (node) (tollgate_archive_grace_withheld) > 0
+        labels: {severity: page}
+        annotations:
+          summary: "A restore has begun for the cell of {{ $labels.node }}, which still runs. It stops unless that is called off."
+
       - alert: TollgateArchiveDamaged
         expr: max by (node) (tollgate_archive_damaged) > 0
         for: 5m

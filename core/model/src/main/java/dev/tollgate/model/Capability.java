@@ -156,7 +156,13 @@ public enum Capability {
     STANDBYS(FeatureLevel.FIVE),
 
     /** A new cell can be the next generation of a fenced one, and answer that cell's IDs from its archive. */
-    RESTORED_CELLS(FeatureLevel.FIVE);
+    RESTORED_CELLS(FeatureLevel.FIVE),
+
+    /** Each replica notes in the archive which store it reads, so a restore can tell the original from a copy. */
+    NOTED_READERS(FeatureLevel.SIX),
+
+    /** A fence states what had been heard of its cell, and is refused if that has changed. */
+    DATED_FENCES(FeatureLevel.SIX);
 
     private final int level;
 

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param foundingCells how many cells share the IDs without a site, and the quotas that are not listed here
  * @param quotaOwners by resource name
- * @param homes for each site that has moved, the cell that still decides its IDs
+ * @param homes for each site that has moved, or was added after every cell was lost, the cell that is its IDs' home
  * @param moves oldest first. The list only grows.
  * @param loweredIn by resource index, the last version that lowered its capacity, from {@link FeatureLevel#TWO} on
  * @param raises the {@link GuaranteeRaise}s, from that level on, for cells that are new or have missed a version
@@ -65,7 +65,12 @@ public record Ownership(
      * @param leasesEndInS the operator's word on how long the lost cell's queries may still run
      * @param fenced the cells that were fenced by then. The heir is founded knowing this, since no cell may be left to tell it.
      */
-    public record Restore(ArchivedCell history, int heir, long leasesEndInS, List<Integer> fenced) {}
+    public record Restore(ArchivedCell history, int heir, long leasesEndInS, List<Integer> fenced) {
+        /** Whether every earlier cell was lost, so that only the archives knew the topology. */
+        boolean leftNoCell() {
+            return fenced.size() == heir;
+        }
+    }
 
     public Ownership {
         closedKbps = Collections.unmodifiableMap(new TreeMap<>(requireNonNullElse(closedKbps, Map.of())));

@@ -22,6 +22,8 @@ public record Problem(String kind, String subject, String message) {
     public static final String CELL_OUT_OF_DISK = "cell_out_of_disk";
     public static final String ARCHIVE_BEHIND = "archive_behind";
     public static final String ARCHIVE_DAMAGED = "archive_damaged";
+    public static final String ARCHIVE_UNSAFE = "archive_unsafe";
+    public static final String GRACE_WITHHELD = "grace_withheld";
     public static final String DATE_WRONG = "date_wrong";
     public static final String DATE_IN_DOUBT = "date_in_doubt";
     public static final String LEADER_CHANGED = "leader_changed";

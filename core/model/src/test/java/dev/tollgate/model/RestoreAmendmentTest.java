@@ -3,6 +3,7 @@ package dev.tollgate.model;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,35 @@ class RestoreAmendmentTest {
         assertThat(restored.homeOf("q@a")).isZero();
         assertThat(restored.latestGenerationOf(0)).isOne();
         assertThat(Amendment.authorOf(restored.charter().version())).isOne();
+    }
+
+    @Test
+    void aSiteThatIsAddedAfterEveryCellWasLostMayHaveHadItsIdsDecided() {
+        ClusterConfig restored = restore(ONE_CELL, "all-2", 7);
+        Amendment next = new Amendment(restored, List.of("all"));
+        Estate edited = new Estate(next.edit(withSiteD(restored)));
+        Estate added = new Estate(new Amendment(restored, List.of("all"))
+                .assign("new", new Assignment(true, List.of("d"), List.of(), withSiteD(restored), null)));
+
+        assertThat(edited.homeOf("job@d")).isZero();
+        assertThat(edited.suffix(edited.siteIndex("d"), 1)).isEqualTo("@d:1");
+        assertThat(added.homeOf("job@d")).isZero();
+    }
+
+    @Test
+    void aSiteIsReallyNewIfACellHasOutlivedTheLoss() {
+        ClusterConfig restored = new Amendment(TWO_CELLS, List.of("a"))
+                .assign("a-2", new Assignment(true, List.of("a"), List.of(), null, 0, ArchivedCell.of("a", 1, 0, 7)));
+
+        Estate edited = new Estate(new Amendment(restored, List.of("a")).edit(withSiteD(restored)));
+
+        assertThat(edited.homeOf("job@d")).isEqualTo(edited.cellOfSite(edited.siteIndex("d")));
+    }
+
+    private static Topology withSiteD(ClusterConfig config) {
+        List<Site> sites = new ArrayList<>(config.topology().sites());
+        sites.add(new Site("d", "r", 1, 8));
+        return config.topology().withSites(sites);
     }
 
     @Test

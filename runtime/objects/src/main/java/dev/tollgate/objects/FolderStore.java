@@ -1,14 +1,13 @@
 package dev.tollgate.objects;
 
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import dev.tollgate.objects.StoreException.Kind;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
+import java.nio.file.FileSystemException;
 import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -17,6 +16,7 @@ import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,61 +30,115 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
- * A folder as a store, which several processes may share. An object is written aside and renamed, so no file changes in
- * place. The folder must exist: one that is missing may be a disk that is not mounted, and must not look empty.
+ * A folder as a store, which several processes may share. An object is written aside and then given its name, so no file
+ * changes in place. A process may be paused at any step, so a new object and a deletion take no lock.
+ *
+ * <p>The folder must exist: one that is missing may be a disk that is not mounted, and must not look empty.
  */
 final class FolderStore implements ObjectStore {
     private static final String UPLOADS = ".uploads";
-    /** A file lock keeps out only other processes. */
-    private static final Object WRITING = new Object();
 
-    private interface Action<T> {
+    interface Action<T> {
         T run() throws IOException;
     }
 
-    private final Path root;
+    private interface Publishing {
+        /** Empty if the put's condition has failed. */
+        Optional<ObjectInfo> publish(Path upload) throws IOException;
+    }
 
-    FolderStore(Path root) {
+    private final Path root;
+    private final Duration timeout;
+
+    FolderStore(Path root, Duration timeout) {
         this.root = root;
+        this.timeout = timeout;
     }
 
     @Override
     public String putIfAbsent(String key, Payload payload) throws StoreException {
-        return call(key, () -> put(key, Optional.empty(), payload));
+        return put(key, payload, upload -> link(key, upload));
     }
 
     @Override
     public String putIfMatch(String key, String version, Payload payload) throws StoreException {
-        return call(key, () -> put(key, Optional.of(version), payload));
+        return put(key, payload, upload -> rename(key, Optional.of(version), upload));
     }
 
-    private String put(String key, Optional<String> expected, Payload payload) throws IOException {
-        Path file = file(key);
-        Path upload = uploads().resolve(UUID.randomUUID().toString());
-        try (InputStream bytes = payload.source.open()) {
-            Files.copy(bytes, upload);
-            if (!Md5Utils.md5AsBase64(upload.toFile()).equals(payload.md5)) {
-                throw new StoreException(Kind.REFUSED, file + " does not match its checksum");
-            }
-            // Inodes are used again, and the kernel's stamps are too coarse to tell quick writes apart.
-            Files.setLastModifiedTime(upload, FileTime.from(Instant.now()));
-            force(upload);
-            return locked(() -> {
-                if (!find(key).map(ObjectInfo::version).equals(expected)) {
-                    throw changed(key);
+    private String put(String key, Payload payload, Publishing publishing) throws StoreException {
+        return call(key, () -> {
+            Path file = file(key);
+            Path upload = uploads().resolve(UUID.randomUUID().toString());
+            try (InputStream bytes = payload.source.open()) {
+                Files.copy(bytes, upload);
+                if (!Md5Utils.md5AsBase64(upload.toFile()).equals(payload.md5)) {
+                    throw new StoreException(Kind.REFUSED, file + " does not match its checksum");
                 }
+                // Inodes are used again, and the kernel's stamps are too coarse to tell quick writes apart.
+                Files.setLastModifiedTime(upload, FileTime.from(Instant.now()));
+                force(upload);
                 Files.createDirectories(file.getParent());
-                Files.move(upload, file, StandardCopyOption.ATOMIC_MOVE);
+                Optional<ObjectInfo> stored = publishing.publish(upload);
+                // A writer that has lost relies on the winner's object, and the winner may be paused before its syncs.
                 for (Path folder = file.getParent();
                         folder != null && folder.startsWith(root);
                         folder = folder.getParent()) {
                     force(folder);
                 }
-                return head(key).version();
-            });
-        } finally {
-            Files.deleteIfExists(upload);
+                return stored.orElseThrow(() -> changed(key)).version();
+            } finally {
+                Files.deleteIfExists(upload);
+            }
+        });
+    }
+
+    /** The file system refuses a link to a name that is taken, even if this host's cache of a share lacks that name. */
+    private Optional<ObjectInfo> link(String key, Path upload) throws IOException {
+        try {
+            Files.createLink(file(key), upload);
+        } catch (FileAlreadyExistsException taken) {
+            // NFS also says this if it has sent a call twice, and the first made the link.
+            if (!find(key).equals(stat(key, upload))) {
+                return Optional.empty();
+            }
+        } catch (FileSystemException | UnsupportedOperationException failure) {
+            if (canBeLinked(upload)) {
+                throw failure;
+            }
+            return rename(key, Optional.empty(), upload);
         }
+        return stat(key, upload);
+    }
+
+    /** Some shares have no hard links, as many of those over SMB. */
+    private static boolean canBeLinked(Path upload) throws IOException {
+        Path trial = upload.resolveSibling(upload.getFileName() + ".link");
+        try {
+            Files.createLink(trial, upload);
+        } catch (FileSystemException | UnsupportedOperationException refused) {
+            return false;
+        }
+        Files.delete(trial);
+        return true;
+    }
+
+    private Optional<ObjectInfo> rename(String key, Optional<String> expected, Path upload) throws IOException {
+        return KeyLocks.holding(uploads(), key, timeout, () -> {
+            if (!find(key).map(ObjectInfo::version).equals(expected)) {
+                return Optional.empty();
+            }
+            Files.move(upload, file(key), StandardCopyOption.ATOMIC_MOVE);
+            return Optional.of(head(key));
+        });
+    }
+
+    /** A copy has other inodes, also where it has the original's path. */
+    @Override
+    public String placeOf(String key) throws StoreException {
+        return call(
+                key,
+                () -> "inodes " + Files.getAttribute(file(key).getParent(), "unix:ino") + " and "
+                        + Files.getAttribute(file(key), "unix:ino"));
     }
 
     @Override
@@ -93,8 +147,12 @@ final class FolderStore implements ObjectStore {
     }
 
     private Optional<ObjectInfo> find(String key) throws IOException {
+        return stat(key, file(key));
+    }
+
+    private static Optional<ObjectInfo> stat(String key, Path file) throws IOException {
         try {
-            Map<String, Object> stat = Files.readAttributes(file(key), "unix:ino,size,lastModifiedTime,isRegularFile");
+            Map<String, Object> stat = Files.readAttributes(file, "unix:ino,size,lastModifiedTime,isRegularFile");
             if (Boolean.TRUE.equals(stat.get("isRegularFile"))
                     && stat.get("size") instanceof Long size
                     && stat.get("lastModifiedTime") instanceof FileTime time) {
@@ -176,7 +234,7 @@ final class FolderStore implements ObjectStore {
 
     @Override
     public void delete(String key) throws StoreException {
-        call(key, () -> locked(() -> find(key).isPresent() && Files.deleteIfExists(file(key))));
+        call(key, () -> find(key).isPresent() && Files.deleteIfExists(file(key)));
     }
 
     @Override
@@ -198,15 +256,6 @@ final class FolderStore implements ObjectStore {
         } catch (IOException failure) {
             Kind kind = failure instanceof AccessDeniedException ? Kind.REFUSED : Kind.UNREACHABLE;
             throw new StoreException(kind, root + "/" + key + ": " + failure, failure);
-        }
-    }
-
-    private <T> T locked(Action<T> action) throws IOException {
-        synchronized (WRITING) {
-            try (FileChannel lock = FileChannel.open(uploads().resolve("lock"), CREATE, WRITE)) {
-                lock.lock();
-                return action.run();
-            }
         }
     }
 

@@ -36,7 +36,7 @@ public interface ObjectStore extends AutoCloseable {
      */
     static ObjectStore open(String url, @Nullable Path credentials, Duration timeout) {
         if (url.startsWith("file:///")) {
-            return new FolderStore(Path.of(url.substring("file://".length())));
+            return new FolderStore(Path.of(url.substring("file://".length())), timeout);
         }
         S3Address address = S3Address.parse(url);
         if (credentials == null) {
@@ -51,7 +51,27 @@ public interface ObjectStore extends AutoCloseable {
     /** Replaces that version, and returns the new one. Fails as {@code CHANGED} if there is another, or none. */
     String putIfMatch(String key, String version, Payload payload) throws StoreException;
 
+    /**
+     * Some stores accept the condition of {@link #putIfAbsent}, and replace the object all the same. This offers an object
+     * its own bytes, so it must be one that no other writer changes.
+     */
+    default boolean honoursConditions(String key) throws StoreException {
+        Payload same = Payload.of(read(head(key)));
+        try {
+            putIfAbsent(key, same);
+            return false;
+        } catch (StoreException fault) {
+            if (fault.kind() != StoreException.Kind.CHANGED) {
+                throw fault;
+            }
+            return true;
+        }
+    }
+
     ObjectInfo head(String key) throws StoreException;
+
+    /** Text that tells this store from a copy of it. The key must be of an object that exists, and is never replaced. */
+    String placeOf(String key) throws StoreException;
 
     /**
      * Exactly {@code length} bytes of that version. The stream throws a {@link StoreException} instead of ending early.

@@ -144,6 +144,12 @@ final class S3Store implements ObjectStore {
         }
     }
 
+    /** Replication keeps an object's ETag, date and version ID, so only the address differs. */
+    @Override
+    public String placeOf(String key) {
+        return toString();
+    }
+
     @Override
     public InputStream stream(String key, String version, long offset, long length) throws StoreException {
         if (length == 0) { // HTTP has no empty range.

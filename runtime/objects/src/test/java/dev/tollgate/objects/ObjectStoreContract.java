@@ -86,6 +86,15 @@ abstract class ObjectStoreContract {
     }
 
     @Test
+    void theTrialOfItsConditionsChangesNothing() throws IOException {
+        store.putIfAbsent("key", text("one"));
+        List<ObjectInfo> before = store.listAll("");
+
+        assertThat(store.honoursConditions("key")).isTrue();
+        assertThat(store.listAll("")).isEqualTo(before);
+    }
+
+    @Test
     void aDeletedObjectIsMissing() throws IOException {
         String version = store.putIfAbsent("key", text("one"));
         store.delete("key");

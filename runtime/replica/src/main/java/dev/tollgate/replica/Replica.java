@@ -141,7 +141,7 @@ public final class Replica implements AutoCloseable {
         cell = config.founding().cells().get(index);
         Members members = Members.of(config, cell);
         data = new DataFolder(Path.of(requireNonNull(config.dataDir())), Identity.of(config.founding(), cell.name()));
-        grace = new Grace(data.graceFile());
+        grace = new Grace(data.graceFile(), config.name());
         try {
             claim = data.claim();
         } catch (FileSystemException fault) {

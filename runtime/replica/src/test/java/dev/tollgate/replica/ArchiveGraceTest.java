@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Problem;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.archive.GraceNotes;
 import dev.tollgate.replica.store.DataFolder;
@@ -93,6 +94,82 @@ class ArchiveGraceTest {
             assertThat(remainingS(cell.ask(new Request.Renew("q")))).isBetween(400.0, 600.0);
             assertThat(requireNonNull(notes.binding()).graceS()).isEqualTo(600);
         }
+    }
+
+    @Test
+    void aCopyCountsAsTheOriginalOnceEveryReplicaHasMovedToIt() throws Exception {
+        try (TestCell cell = cell().archivingIn(folder()).startAll()) {
+            GraceNotes original = awaitBinding();
+            TestCell.awaitTrue(() -> readersOf(original).equals(List.of(true, true, true)));
+            cell.stopAll();
+            Path copy = root.resolve("copy");
+            assertThat(new ProcessBuilder("cp", "-a", folder().toString(), copy.toString())
+                            .start()
+                            .waitFor())
+                    .isZero();
+            try (ObjectStore moved = ObjectStore.open("file://" + copy, null)) {
+                GraceNotes copied =
+                        new GraceNotes(moved, generationsWithABinding().get(0));
+                assertThat(readersOf(copied)).containsExactly(false, false, false);
+
+                cell.archivingIn(copy).startAll();
+
+                TestCell.awaitTrue(() -> readersOf(copied).equals(List.of(true, true, true)));
+            }
+        }
+    }
+
+    @Test
+    void aGraceThatIsWithheldIsAProblemUntilItIsLifted() throws Exception {
+        try (TestCell cell = cell().archivingIn(folder(), SHORT_S).startAll()) {
+            GraceNotes notes = awaitBinding();
+
+            notes.withhold();
+            TestCell.awaitTrue(() -> problemsOf(cell).contains(Problem.GRACE_WITHHELD));
+            notes.lift();
+            TestCell.awaitTrue(() -> !problemsOf(cell).contains(Problem.GRACE_WITHHELD));
+        }
+    }
+
+    @Test
+    void noArchiveIsBegunInAStoreThatIgnoresConditions() throws Exception {
+        try (CarelessBucket bucket = new CarelessBucket(folder());
+                TestCell cell = cell().archivingIn(bucket.asArchive(root, 600)).startAll()) {
+            TestCell.awaitTrue(() -> problemsOf(cell).contains(Problem.ARCHIVE_UNSAFE));
+
+            assertThat(remainingS(cell.ask(LONG_LEASE))).isGreaterThan(600);
+            assertThat(store.listAll("")).singleElement().asString().contains("branches/0");
+        }
+    }
+
+    @Test
+    void anArchiveThatIsInSuchAStoreAlreadyGoesOnAndKeepsItsGrace() throws Exception {
+        try (CarelessBucket bucket = new CarelessBucket(folder());
+                TestCell cell = cell().archivingIn(folder(), 600).startAll()) {
+            GraceNotes notes = awaitBinding();
+            cell.stopAll();
+
+            cell.archivingIn(bucket.asArchive(root, 60)).startAll();
+
+            cell.ask(LONG_LEASE);
+            TestCell.awaitTrue(() -> bucket.written.stream().anyMatch(key -> key.endsWith(".events")));
+            TestCell.awaitTrue(() -> problemsOf(cell).contains(Problem.ARCHIVE_UNSAFE));
+            assertThat(bucket.written).noneMatch(key -> key.endsWith("period.json") || key.endsWith("binding.json"));
+            assertThat(requireNonNull(notes.binding()).graceS()).isEqualTo(600);
+        }
+    }
+
+    private static List<Boolean> readersOf(GraceNotes notes) {
+        try {
+            return List.copyOf(notes.readers().values());
+        } catch (IOException fault) {
+            throw new UncheckedIOException(fault);
+        }
+    }
+
+    private static List<String> problemsOf(TestCell cell) {
+        return ((Answer.Reported) cell.ask(new Request.Report()))
+                .report().archiveProblems().stream().map(Problem::kind).toList();
     }
 
     /** The file of a machine that has rebooted counts for nothing. */

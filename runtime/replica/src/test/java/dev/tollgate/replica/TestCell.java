@@ -143,6 +143,11 @@ public final class TestCell implements AutoCloseable {
         return this;
     }
 
+    public TestCell archivingIn(NodeConfig.Archive store) {
+        archive = store;
+        return this;
+    }
+
     /** Decides PREFIX0, PREFIX1..., which are completed, cancelled and rejected in turn. */
     public List<QueryRecord> settle(String prefix, int count) {
         return IntStream.range(0, count)

@@ -43,5 +43,9 @@ final class HistoryGauges {
                 "archive_damaged",
                 "1 at a leader that has found an object damaged, missing or foreign",
                 () -> archive.isDamaged() ? 1 : 0);
+        metrics.gauge(
+                "archive_grace_withheld",
+                "1 at a replica that has seen the mark of a restore which has not come to its fence",
+                () -> archive.isGraceWithheld() ? 1 : 0);
     }
 }

@@ -329,7 +329,9 @@ class ApiTest {
     void theFirstCellCanBeFencedAndTheRestGoOn() throws Exception {
         nodes.stop("eu");
         assertThat(fra.get("/health").status()).isEqualTo(503);
-        assertThat(fra.post("/v1/cells/eu/fence", "").at("/fenced_cells/0")).isEqualTo("eu");
+        assertThat(fra.post("/v1/cells/eu/fence", "").status()).isEqualTo(428);
+        assertThat(fra.post("/v1/cells/eu/fence?seen=other", "").status()).isEqualTo(409);
+        assertThat(fra.fence("eu").at("/fenced_cells/0")).isEqualTo("eu");
         await(() -> iad.get("/v1/queries/any@fra?timeout_s=0").status() == 410);
         assertThat(iad.get("/v1/topology").at("/latest")).isEqualTo("true");
         assertThat(iad.get("/v1/capacity").at("/cells/0/fenced")).isEqualTo("true");

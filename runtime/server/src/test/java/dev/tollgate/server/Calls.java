@@ -79,6 +79,13 @@ record Calls(HttpClient client, String url, List<String> headers) {
         return send("POST", path, body).join();
     }
 
+    /** It states what a GET has just given, as the command does. */
+    Reply fence(String cell) {
+        String path = "/v1/cells/" + cell + "/fence";
+        Reply basis = get(path);
+        return basis.status() == 200 ? post(path + "?seen=" + basis.at("/seen"), "") : basis;
+    }
+
     Reply batch(String... ops) {
         return post("/v1/batch", ops(Stream.of(ops)));
     }

@@ -225,6 +225,7 @@ class SecurityTest {
         Calls gateway = nobody.with("Authorization", "bearer " + everyTenant);
         assertThat(gateway.get("/v1/events?cell=eu").status()).isEqualTo(403);
         assertThat(gateway.put("/v1/topology", "{}").status()).isEqualTo(403);
+        assertThat(gateway.get("/v1/cells/us/fence").status()).isEqualTo(403);
         assertThat(gateway.post("/v1/cells/us/fence", "").status()).isEqualTo(403);
         assertThat(nobody.with("Authorization", "Bearer " + admin).get(READ).status())
                 .isEqualTo(403);

@@ -33,7 +33,7 @@ class SuccessorTest {
                     .contains("tollgate_resource_reserved{cell=\"ap\",resource=\"sin\"} 4000"));
 
             nodes.stop("eu");
-            await(() -> us.post("/v1/cells/eu/fence", "").status() == 200);
+            await(() -> us.fence("eu").status() == 200);
             String adding = "{\"create\": true, \"sites\": [\"fra\"]}";
             await(() -> change(us, "/v1/cells/eu-2", adding).status() == 200);
             await(() -> change(us, "/v1/cells/eu-2", adding).status() == 200);

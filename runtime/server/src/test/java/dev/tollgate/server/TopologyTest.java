@@ -88,7 +88,7 @@ class TopologyTest {
     void aCellIsFencedThoughTheFirstOtherOneIsLostToo() throws Exception {
         start(FIRST, ap);
         assertThat(agent.post("/v1/cells/us/fence?timeout_s=60", "").status()).isEqualTo(400);
-        await(() -> agent.post("/v1/cells/eu/fence?timeout_s=60", "").status() == 200);
+        await(() -> agent.post("/v1/cells/eu/fence?seen=any&timeout_s=60", "").status() == 200);
     }
 
     @Test

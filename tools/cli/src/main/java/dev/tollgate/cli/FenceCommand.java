@@ -1,9 +1,9 @@
 package dev.tollgate.cli;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.Fencing;
 import dev.tollgate.console.Testbed;
 import dev.tollgate.console.TextTable;
 import dev.tollgate.console.Wording;
@@ -37,7 +37,7 @@ final class FenceCommand extends ClientCommand {
             Estate estate = new Estate(BlockingClient.await(client.topology()).charter());
             out().lines(TopologyPreview.strandedQuotas(estate, List.of(name)));
             if (stoppedForGood) {
-                BlockingClient.await(client.request("POST", "/v1/cells/" + name + "/fence", null, JsonNode.class));
+                Fencing.fence(client, name);
                 if (cluster.dir != null && Testbed.load().hasClusterIn(cluster.dir)) {
                     Testbed.load().noteFenced(cluster.dir, name);
                 }

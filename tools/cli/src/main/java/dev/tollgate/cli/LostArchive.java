@@ -65,6 +65,13 @@ final class LostArchive {
         return Replica.openArchive(archive);
     }
 
+    /** A node that first answers after the wait may be of another cluster. */
+    void requireCluster(@Nullable TopologyView view) {
+        if (view != null && view.clusterId() != null && !view.clusterId().equals(clusterId)) {
+            throw new InvalidInputException("--url", "leads to another cluster, " + view.clusterId() + ".");
+        }
+    }
+
     List<CellArchive> generationsOf(String cell, ObjectStore store) throws IOException {
         return CellArchive.find(store, requireNonNull(clusterId), cell);
     }

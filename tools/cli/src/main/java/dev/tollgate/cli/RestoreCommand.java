@@ -2,14 +2,13 @@ package dev.tollgate.cli;
 
 import static dev.tollgate.client.BlockingClient.await;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.Fencing;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.Assignment;
-import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
@@ -24,9 +23,9 @@ import dev.tollgate.replica.archive.GraceNotes;
 import dev.tollgate.replica.archive.RestoreNotes;
 import dev.tollgate.replica.store.CellArchive;
 import java.io.IOException;
-import java.net.HttpURLConnection;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -43,6 +42,7 @@ import picocli.CommandLine.Parameters;
 @Command(name = "restore", description = "Rebuilds a lost cell from its archive, as a new generation.")
 final class RestoreCommand extends ClientCommand {
     private static final Pattern NUMBERED = Pattern.compile("-\\d+$");
+    private static final Set<Integer> REFUSALS = Set.of(400, 401, 403);
 
     @Parameters(paramLabel = "CELL", description = "The lost cell.")
     String lost = "";
@@ -69,6 +69,15 @@ final class RestoreCommand extends ClientCommand {
                     "Gives up the old replicas, and all that they had not archived. It cannot be undone. Without it, nothing changes.")
     boolean accepted;
 
+    @Option(
+            names = "--stopped-for-good",
+            split = ",",
+            paramLabel = "CELL",
+            description =
+                    "Your word that none of that cell's replicas runs, or will again. It is needed for a cell that"
+                            + " does not read this archive, which may be a copy.")
+    List<String> stoppedForGood = new ArrayList<>();
+
     @Mixin
     final LostArchive archives = new LostArchive();
 
@@ -84,7 +93,7 @@ final class RestoreCommand extends ClientCommand {
         try (TollgateClient client = connect()) {
             TopologyView answered = askForTopology(client);
             try (ObjectStore store = archives.open(NewReplicas.localFolder(cluster), answered)) {
-                TopologyView founding = restore(client, store, answered);
+                TopologyView founding = restoreOrGiveUp(client, store, answered);
                 if (founding != null) {
                     replicas.found(heirIn(new Estate(founding.charter())), founding, this);
                 }
@@ -105,40 +114,70 @@ final class RestoreCommand extends ClientCommand {
         }
     }
 
-    /** Returns the version to found the new cell on, or null after a preview. */
-    private @Nullable TopologyView restore(TollgateClient client, ObjectStore store, @Nullable TopologyView answered)
+    /** A refusal ends the restore. After any other failure the marks stay, so that a repeat need not wait again. */
+    private @Nullable TopologyView restoreOrGiveUp(
+            TollgateClient client, ObjectStore store, @Nullable TopologyView answered)
             throws IOException, InterruptedException {
+        RestoreMarks marks = new RestoreMarks(store, this::complain);
+        try {
+            return restore(client, store, answered, marks);
+        } catch (IOException | RuntimeException fault) {
+            if (fault instanceof InvalidInputException
+                    || (fault instanceof TollgateException answer && REFUSALS.contains(answer.status()))) {
+                marks.lift();
+            } else {
+                marks.tellThatTheyStay();
+            }
+            throw fault;
+        }
+    }
+
+    /** Returns the version to found the new cell on, or null after a preview. */
+    private @Nullable TopologyView restore(
+            TollgateClient client, ObjectStore store, @Nullable TopologyView answered, RestoreMarks marks)
+            throws IOException, InterruptedException {
+        archives.requireCluster(answered);
         CellArchive archive = archives.choose(lost, store);
         RestoreNotes notes = new RestoreNotes(store);
         GraceNotes grace = new GraceNotes(store, archive.prefix());
-        List<String> living = answered == null ? List.of() : livingCells(await(client.capacity()));
+        List<String> living = answered == null ? List.of() : Returns.livingCells(await(client.capacity()));
         TopologyView view =
                 living.isEmpty() ? latestInArchives(store, answered, notes.config(archive)) : await(client.topology());
-        if (accepted) {
-            reopen(
-                    living.stream()
-                            .filter(cell -> allCellsLost || cell.equals(lost))
-                            .toList(),
-                    store);
+        if (accepted && isCalledOff(view, living)) {
+            // An interrupted run may have left them.
+            for (Cell cell : view.cells()) {
+                if ((allCellsLost || cell.name().equals(lost))
+                        && !view.fencedCells().contains(cell.name())) {
+                    marks.answerFor(archives.generationsOf(cell.name(), store));
+                }
+            }
         }
         checkRepeat(view, living, notes.heirsOf(archive), store);
         List<String> fenced = toBeFenced(view, living);
         List<String> unfenced = fenced.stream()
                 .filter(cell -> !view.fencedCells().contains(cell))
                 .toList();
-        GraceWait wait = new GraceWait(store, generationsOf(unfenced, archive, store));
+        GraceWait wait = new GraceWait(store, toOutwait(unfenced, view, archive, store));
 
         long lastSeq = archive.lastSeq();
+        if (lastSeq == 0) {
+            throw new InvalidInputException(
+                    "--archive", "has no events of " + lost + ". Fence that cell, and replace it with 'cell add'.");
+        }
         String heir = heirIn(new Estate(view.charter()));
         Integer leasesEndInS = GraceWait.leasesEndInS(grace.binding(), unfenced.contains(lost) || grace.isOutwaited());
         ClusterConfig planned = new Amendment(view.charter(), fenced)
                 .assign(heir, assignment(view, endOf(archive, lastSeq), leasesEndInS));
+        if (accepted) {
+            checkAccess(client, living, archive);
+            marks.answerFor(wait.generations());
+        }
         if (accepted && wait.seconds() > 0) {
             out().line("Waiting %,d s, until %s must have stopped. Keep this running, or the wait begins again."
-                    .formatted(wait.seconds(), String.join(", ", unfenced)));
-            wait.await(() -> answered != null && anyAnswers(client, unfenced));
+                    .formatted(wait.seconds(), String.join(", ", wait.cells())));
+            marks.liftIfEndedDuring(() -> wait.await(new Returns(client, unfenced), this::complain));
             // Much may have changed meanwhile.
-            return restore(client, store, answered == null ? null : askForTopology(client));
+            return restore(client, store, askForTopology(client), marks);
         }
         out().line("The archive of %s ends with event %,d, of %s."
                 .formatted(lost, lastSeq, archive.events(lastSeq - 1, 1).get(0).time()));
@@ -148,7 +187,7 @@ final class RestoreCommand extends ClientCommand {
         if (!accepted) {
             if (wait.seconds() > 0) {
                 out().line("The restore first waits %,d s, since %s may still run."
-                        .formatted(wait.seconds(), String.join(", ", unfenced)));
+                        .formatted(wait.seconds(), String.join(", ", wait.cells())));
             }
             out().line("Nothing was changed. If " + lost
                     + " can come back, wait for it. If not, add --accept-data-loss.");
@@ -156,6 +195,7 @@ final class RestoreCommand extends ClientCommand {
         }
 
         if (living.isEmpty()) {
+            marks.keep();
             notes.nameHeir(archive, heir);
             for (String cell : fenced) {
                 for (CellArchive generation : archives.generationsOf(cell, store)) {
@@ -165,7 +205,8 @@ final class RestoreCommand extends ClientCommand {
             Assignment kept = kept(view, archive, notes, grace);
             return TopologyView.of(new Amendment(view.charter(), fenced).assign(heir, kept), true, fenced);
         }
-        fence(client, store);
+        Fencing.fence(client, lost);
+        marks.keep();
         notes.nameHeir(archive, heir);
         notes.close(archive);
         // With the fence, another cell may have come to number the versions, and it may have a later one.
@@ -174,43 +215,38 @@ final class RestoreCommand extends ClientCommand {
         return await(client.request("PUT", path, kept(latest, archive, notes, grace), TopologyView.class));
     }
 
-    /** The cluster refuses the fence if any cell hears the lost one. The archive must then be as it was. */
-    private void fence(TollgateClient client, ObjectStore store) throws IOException {
-        try {
-            await(client.request("POST", "/v1/cells/" + lost + "/fence", null, JsonNode.class));
-        } catch (TollgateException fault) {
-            if (fault.status() == HttpURLConnection.HTTP_BAD_REQUEST) {
-                reopen(List.of(lost), store);
-            }
-            throw fault;
+    /** What would refuse the restore after its wait refuses it before. */
+    private void checkAccess(TollgateClient client, List<String> living, CellArchive archive) throws IOException {
+        if (!archive.honoursConditions()) {
+            throw new InvalidInputException(
+                    "--archive",
+                    "cannot be used: " + CellArchive.IGNORES_CONDITIONS + ". Copy the archive to another store.");
+        } else if (!living.isEmpty()) {
+            Fencing.seenOf(client, lost);
         }
     }
 
-    /** Gives those cells their grace back. An interrupted run may have left it withheld. */
-    private void reopen(List<String> cells, ObjectStore store) throws IOException {
-        for (String cell : cells) {
-            for (CellArchive generation : archives.generationsOf(cell, store)) {
-                new RestoreNotes(store).reopen(generation);
-            }
-        }
-    }
-
-    /** Of the lost cell, only the one that is restored. */
-    private List<CellArchive> generationsOf(List<String> cells, CellArchive chosen, ObjectStore store)
+    /** The generations that a wait stops. It refuses a cell that might run on, unless the operator has vouched for it. */
+    private List<CellArchive> toOutwait(List<String> cells, TopologyView view, CellArchive chosen, ObjectStore store)
             throws IOException {
+        for (String cell : stoppedForGood) {
+            if (view.cells().stream().noneMatch(known -> known.name().equals(cell))) {
+                throw new InvalidInputException("--stopped-for-good", "names no cell: '" + cell + "'.");
+            }
+        }
         List<CellArchive> all = new ArrayList<>();
         for (String cell : cells) {
-            all.addAll(cell.equals(lost) ? List.of(chosen) : archives.generationsOf(cell, store));
+            List<CellArchive> generations = cell.equals(lost) ? List.of(chosen) : archives.generationsOf(cell, store);
+            String doubt = GraceWait.whyItMayRunOn(store, generations, view.featureLevel());
+            if (doubt != null && !stoppedForGood.contains(cell)) {
+                throw new InvalidInputException(
+                        "",
+                        cell + " may run on for ever, since " + doubt + ". Give the archive that it uses. Or stop its"
+                                + " replicas for good, and add --stopped-for-good " + cell + ".");
+            }
+            all.addAll(generations);
         }
         return all;
-    }
-
-    private static boolean anyAnswers(TollgateClient client, List<String> cells) {
-        try {
-            return livingCells(await(client.capacity())).stream().anyMatch(cells::contains);
-        } catch (TollgateException silent) {
-            return false;
-        }
     }
 
     private Assignment kept(TopologyView view, CellArchive archive, RestoreNotes notes, GraceNotes grace)
@@ -269,13 +305,6 @@ final class RestoreCommand extends ClientCommand {
         }
     }
 
-    private static List<String> livingCells(CapacityView capacity) {
-        return capacity.cells().stream()
-                .filter(cell -> cell.reachable() && !cell.fenced())
-                .map(CapacityView.CellView::name)
-                .toList();
-    }
-
     /** With no cell left, a node's own view may be as old as its founding, or newer than any upload. */
     private TopologyView latestInArchives(ObjectStore store, @Nullable TopologyView answered, TopologyView archived)
             throws IOException {
@@ -290,6 +319,11 @@ final class RestoreCommand extends ClientCommand {
         return latest;
     }
 
+    private boolean isCalledOff(TopologyView view, List<String> living) {
+        return living.contains(lost)
+                || (allCellsLost && !List.of(heirIn(new Estate(view.charter()))).containsAll(living));
+    }
+
     /** All but the living. It refuses before the fence whatever would stop the restore after it. */
     private List<String> toBeFenced(TopologyView view, List<String> living) {
         List<String> gone = view.cells().stream()
@@ -302,7 +336,7 @@ final class RestoreCommand extends ClientCommand {
                         && !cell.equals(heir)
                         && !view.fencedCells().contains(cell))
                 .toList();
-        if (living.contains(lost) || (allCellsLost && !List.of(heir).containsAll(living))) {
+        if (isCalledOff(view, living)) {
             throw new InvalidInputException(
                     "",
                     "These cells still answer: " + String.join(", ", living) + ". Only a lost cell can be restored.");

@@ -1,9 +1,11 @@
 package dev.tollgate.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.FenceBasis;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Query;
@@ -60,10 +62,7 @@ class LostVersionIT {
         String lostVersion = apply("na1", withDxb("eu1")).body();
         cluster.kill(replicasOf("na"));
         cluster.resume(replicasOf("eu", "ap"));
-        assertThat(Poll.until(
-                        EVENTUALLY,
-                        () -> call("eu1", "POST", "/v1/cells/na/fence", null).statusCode() == 200))
-                .isTrue();
+        assertThat(Poll.until(EVENTUALLY, () -> fence("eu1", "na") == 200)).isTrue();
         String nextVersion = apply("eu1", withDxb("ap1")).body();
 
         String first = untilAnswered("na1", "PUT", "/v1/queries/q@dxb", at("ap1", "q@dxb", 90))
@@ -165,6 +164,17 @@ class LostVersionIT {
             response = call(site, method, path, body);
         }
         return response;
+    }
+
+    private int fence(String site, String cell) throws IOException, InterruptedException {
+        String path = "/v1/cells/" + cell + "/fence";
+        HttpResponse<String> basis = call(site, "GET", path, null);
+        if (basis.statusCode() != 200) {
+            return basis.statusCode();
+        }
+        String seen =
+                Json.parseReply(basis.body().getBytes(UTF_8), FenceBasis.class).seen();
+        return call(site, "POST", path + "?seen=" + seen, null).statusCode();
     }
 
     private HttpResponse<String> call(String site, String method, String path, Object body)

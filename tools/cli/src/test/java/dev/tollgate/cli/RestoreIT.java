@@ -3,6 +3,7 @@ package dev.tollgate.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientOptions;
@@ -22,6 +23,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
+import dev.tollgate.model.FenceBasis;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
@@ -46,6 +48,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -183,19 +186,32 @@ class RestoreIT {
         HttpServer node = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), Ports.free()), 0);
         answer(node, "/v1/topology", 200, TopologyView.of(twoCells, true, List.of()));
         answer(node, "/v1/capacity", 200, new CapacityView(List.of(), List.of(other), List.of()));
-        answer(node, "/v1/cells/all/fence", 400, Map.of("detail", "cell is still answering third."));
+        AtomicBoolean isAdmin = new AtomicBoolean();
+        node.createContext("/v1/cells/all/fence", exchange -> {
+            if (!isAdmin.get()) {
+                reply(exchange, 403, Map.of("detail", "The token lacks admin."));
+            } else if (exchange.getRequestMethod().equals("GET")) {
+                reply(exchange, 200, new FenceBasis("any"));
+            } else {
+                reply(exchange, 400, Map.of("detail", "cell is still answering third."));
+            }
+        });
         node.start();
         try {
-            Launch refused = Launch.tollgate(
-                    folder,
-                    "cell",
-                    "restore",
-                    "all",
-                    "--url=http://" + Ports.HOST + ":" + node.getAddress().getPort(),
-                    "--archive=" + archiveUrl(),
-                    "--out=join.json",
-                    "--accept-data-loss");
-            assertThat(refused.expect(2)).contains("still answering third");
+            Object[] command = {
+                "cell",
+                "restore",
+                "all",
+                "--url=http://" + Ports.HOST + ":" + node.getAddress().getPort(),
+                "--archive=" + archiveUrl(),
+                "--out=join.json",
+                "--accept-data-loss"
+            };
+            assertThat(Launch.tollgate(folder, command).expect(77)).doesNotContain("Waiting");
+            assertThat(archiveFiles()).isEqualTo(before);
+
+            isAdmin.set(true);
+            assertThat(Launch.tollgate(folder, command).expect(2)).contains("Waiting", "still answering third");
         } finally {
             node.stop(0);
         }
@@ -205,12 +221,14 @@ class RestoreIT {
     }
 
     private static void answer(HttpServer node, String path, int status, Object body) {
-        node.createContext(path, exchange -> {
-            byte[] bytes = Json.bytes(body);
-            exchange.sendResponseHeaders(status, bytes.length);
-            exchange.getResponseBody().write(bytes);
-            exchange.close();
-        });
+        node.createContext(path, exchange -> reply(exchange, status, body));
+    }
+
+    private static void reply(HttpExchange exchange, int status, Object body) throws IOException {
+        byte[] bytes = Json.bytes(body);
+        exchange.sendResponseHeaders(status, bytes.length);
+        exchange.getResponseBody().write(bytes);
+        exchange.close();
     }
 
     private List<Path> archiveFiles() throws IOException {

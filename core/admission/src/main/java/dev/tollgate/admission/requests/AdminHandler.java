@@ -17,10 +17,12 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.FenceBasis;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Topology;
@@ -29,6 +31,7 @@ import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers operators: the cell's report, changes of topology, and fences. */
 public final class AdminHandler {
@@ -36,6 +39,9 @@ public final class AdminHandler {
             "Only the first cell that is not fenced changes the topology, once the others know of the fence.");
     private static final Answer RESTORED = new Answer.Unavailable(
             "After an override, the topology changes only once every other cell has answered, or is fenced.");
+    private static final Answer OUTDATED_FENCE = new Answer.Invalid(
+            FenceBasis.PARAMETER,
+            "is over a minute old or from another leader, or the cell has been heard since. Read it again.");
 
     private final LeaderContext context;
     private final ResourceStates states;
@@ -56,7 +62,7 @@ public final class AdminHandler {
         parts.serve(
                 Request.Assign.class,
                 (assign, reply) -> assign(assign.cell(), assign.assignment(), assign.baseVersion(), reply));
-        parts.serve(Request.Fence.class, (fence, reply) -> fence(fence.cell(), reply));
+        parts.serve(Request.Fence.class, (fence, reply) -> fence(fence.cell(), fence.seen(), reply));
         parts.serve(Request.Report.class, (report, reply) -> report(reply));
         parts.serve(Request.RaiseFeatureLevel.class, this::raiseFeatureLevel);
         parts.serve(Request.Sync.class, (sync, reply) -> sync(reply));
@@ -186,13 +192,15 @@ public final class AdminHandler {
                         context.outbox().overrides());
     }
 
-    private void fence(String name, Consumer<Answer> reply) {
+    private void fence(String name, @Nullable String seen, Consumer<Answer> reply) {
         int cell = states.estate().cellIndex(name);
         if (cell == Estate.NONE) {
             reply.accept(new Answer.Invalid("cell", "names no cell. The capacity view lists them."));
         } else if (cell == states.cell() || (!states.ledger().fenced(cell) && peers.anyoneHears(cell))) {
             reply.accept(new Answer.Invalid(
                     "cell", "is still answering. Stop all its replicas for good, and then fence it."));
+        } else if (seen != null && !states.ledger().fenced(cell) && !peers.stillHolds(seen, cell)) {
+            reply.accept(OUTDATED_FENCE);
         } else {
             context.proposals().add(peers.fence(cell), reply, outcome -> synced());
         }
@@ -306,7 +314,8 @@ public final class AdminHandler {
 
     private CellReport.Contact contact(Peer peer) {
         long quietMs = (context.time().now() - peer.heardAt()) / Timeline.MILLISECOND;
-        return new CellReport.Contact(peer.cell, peer.silent(), peer.latest() != null, quietMs);
+        String seen = states.estate().has(Capability.DATED_FENCES) ? peers.seenOf(peer.cell) : null;
+        return new CellReport.Contact(peer.cell, peer.silent(), peer.latest() != null, quietMs, seen);
     }
 
     private List<CapacityView.LoanView> loansOut(Predicate<Peer> borrowers) {

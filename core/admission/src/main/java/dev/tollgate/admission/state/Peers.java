@@ -13,6 +13,8 @@ public final class Peers {
     /** A round trip and a commit take less. A cell that cannot be sent the version, as one that is not heard, must go on. */
     private static final long LONGEST_CATCH_UP = Timeline.SECOND;
 
+    private static final long SEEN_LASTS_MS = 60_000;
+
     private final ResourceStates states;
     private final Timeline time;
     private final long epoch;
@@ -133,6 +135,27 @@ public final class Peers {
                             && status.hears() != null
                             && status.hears().contains(cell);
                 });
+    }
+
+    /**
+     * A fence can lie in a proxy or a paused node long after the operator has given it up. So it states this text, which
+     * names this leader, the latest gossip of that cell's that it has heard of, and the time.
+     */
+    public String seenOf(int cell) {
+        return lastHeardOf(cell) + time.now() / Timeline.MILLISECOND;
+    }
+
+    /** Whether this leader gave that text within the last minute, and no cell has heard the other since. */
+    public boolean stillHolds(String seen, int cell) {
+        String heard = lastHeardOf(cell);
+        String atMs = seen.startsWith(heard) ? seen.substring(heard.length()) : "";
+        long ageMs = atMs.matches("-?\\d{1,18}") ? time.now() / Timeline.MILLISECOND - Long.parseLong(atMs) : -1;
+        return ageMs >= 0 && ageMs <= SEEN_LASTS_MS;
+    }
+
+    private String lastHeardOf(int cell) {
+        Message.Sent last = get(cell).known();
+        return states.cell() + "." + epoch + "." + cell + "." + last.epoch() + "." + last.stamp() + ".";
     }
 
     /** Whether each other cell is fenced, or has last said something that passes the test. */

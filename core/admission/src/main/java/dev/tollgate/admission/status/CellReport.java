@@ -64,8 +64,18 @@ public record CellReport(
      * This leader's contact with another cell.
      *
      * @param everHeard if not, {@code quietMs} counts from when this leader began
+     * @param seen what a fence of that cell must state. Null below feature level 6.
      */
-    public record Contact(int cell, boolean silent, boolean everHeard, long quietMs) {}
+    public record Contact(
+            int cell,
+            boolean silent,
+            boolean everHeard,
+            long quietMs,
+            @Nullable String seen) {
+        public Contact(int cell, boolean silent, boolean everHeard, long quietMs) {
+            this(cell, silent, everHeard, quietMs, null);
+        }
+    }
 
     public CellReport {
         held = requireNonNullElse(held, new long[reserved.length]);
@@ -83,7 +93,7 @@ public record CellReport(
     }
 
     /** With a cell that this leader does not know yet, it has had none. */
-    Contact contact(int other) {
+    public Contact contact(int other) {
         for (Contact peer : peers) {
             if (peer.cell() == other) {
                 return peer;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Problem;
 import dev.tollgate.objects.StoreException;
+import dev.tollgate.replica.store.CellArchive;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,8 @@ public final class ArchiveHealth {
     private long wholeAtMs = NOT_LEADING;
     private @Nullable String obstacle;
     private boolean segmentsStuck;
+    private boolean ignoresConditions;
+    private boolean graceWithheld;
     private @Nullable String damage;
     private long damagedSeq;
 
@@ -46,6 +49,10 @@ public final class ArchiveHealth {
         return lagMs() > PROMISED_LAG_MS || segmentsStuck;
     }
 
+    public synchronized boolean isGraceWithheld() {
+        return graceWithheld;
+    }
+
     /** The log records each change of these, so they hold no figure that runs. */
     public synchronized List<Problem> problems() {
         List<Problem> found = new ArrayList<>();
@@ -55,6 +62,22 @@ public final class ArchiveHealth {
         }
         if (damage != null) {
             found.add(new Problem(Problem.ARCHIVE_DAMAGED, cell, "In the archive of " + cell + ", " + damage + "."));
+        }
+        if (ignoresConditions) {
+            found.add(new Problem(
+                    Problem.ARCHIVE_UNSAFE,
+                    cell,
+                    "In the archive of " + cell + ", " + CellArchive.IGNORES_CONDITIONS
+                            + ". Move it to another store."));
+        }
+        if (graceWithheld) {
+            found.add(new Problem(
+                    Problem.GRACE_WITHHELD,
+                    cell,
+                    "A restore of " + cell
+                            + " has begun, so the cell stops when its grace has run out. To call that off,"
+                            + " repeat 'tollgate cell restore " + cell
+                            + " --accept-data-loss' while the cell answers."));
         }
         return found;
     }
@@ -89,6 +112,14 @@ public final class ArchiveHealth {
 
     synchronized void setSegmentsStuck(boolean stuck) {
         segmentsStuck = stuck;
+    }
+
+    synchronized void setIgnoresConditions(boolean ignores) {
+        ignoresConditions = ignores;
+    }
+
+    synchronized void setGraceWithheld(boolean withheld) {
+        graceWithheld = withheld;
     }
 
     synchronized void uploadFailed(Exception fault) {

@@ -154,7 +154,9 @@ public final class Archiver implements AutoCloseable {
         }
         grace.recall(log.prefix());
         try {
-            return grace.look(new GraceNotes(store, log.prefix()), log.prefix());
+            long restMs = grace.look(new GraceNotes(store, log.prefix()), log.prefix());
+            health.setGraceWithheld(grace.isWithheld() && !notes.isClosed());
+            return restMs;
         } catch (IOException down) {
             // The leader's uploads report that.
             return RETRY_MS;
@@ -280,6 +282,12 @@ public final class Archiver implements AutoCloseable {
             return false;
         }
         writer.begin();
+        boolean honoursConditions = archive.honoursConditions();
+        health.setIgnoresConditions(!honoursConditions);
+        // A cell that archives there already goes on, since its uploads are still better than none.
+        if (!honoursConditions && log.archived() == null) {
+            throw new IOException(CellArchive.IGNORES_CONDITIONS);
+        }
         notes.save(archive, applied);
         GraceNotes graceNotes = new GraceNotes(store, archive.prefix());
         int inForceS = graceNotes.propose(graceS);

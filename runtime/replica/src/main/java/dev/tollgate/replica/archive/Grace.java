@@ -20,14 +20,22 @@ public final class Grace {
     private static final int LOOKS_PER_PERIOD = 50;
 
     private final Path file;
+    private final String replica;
     private final AtomicLong untilMs = new AtomicLong();
     private volatile @Nullable Integer earlierLeasesS;
     private volatile int periodS;
+    private volatile boolean withheld;
     private boolean recalled;
 
     /** The file lets a cell restart while its store is down. */
-    public Grace(Path file) {
+    public Grace(Path file, String replica) {
         this.file = file;
+        this.replica = replica;
+    }
+
+    /** Whether the last look found a restore's mark. */
+    boolean isWithheld() {
+        return withheld;
     }
 
     public long leftMs() {
@@ -61,7 +69,9 @@ public final class Grace {
     /** Returns the milliseconds until the next look is due. */
     long look(GraceNotes notes, String prefix) throws IOException {
         long beganMs = Monotonic.millis();
-        if (!notes.givesGrace()) {
+        GraceNotes.Verdict verdict = notes.lookAs(replica);
+        withheld = verdict == GraceNotes.Verdict.WITHHELD;
+        if (verdict != GraceNotes.Verdict.GIVEN) {
             return SOONEST_LOOK_MS;
         }
         if (periodS == 0) {

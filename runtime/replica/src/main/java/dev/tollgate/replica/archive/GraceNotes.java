@@ -8,8 +8,12 @@ import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.objects.StoreException;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The archive's side of a generation's {@link Grace}. A stored format.
@@ -19,13 +23,22 @@ import org.jspecify.annotations.Nullable;
  * GENERATION/grace/binding.json   written once the log binds every leader to it
  * GENERATION/grace/withheld       written by a restore, with a random text. While it is there, a look gives no grace.
  * GENERATION/grace/outwaited      that text, once the restore has waited for the whole period
+ * GENERATION/grace/readers/REPLICA/PLACE   the store in which that replica looks. A mark in any other never reaches it.
  * </pre>
  */
 public final class GraceNotes {
+    private static final Logger LOG = LoggerFactory.getLogger(GraceNotes.class);
     private static final String PERIOD = "period.json";
     private static final String BINDING = "binding.json";
     private static final String WITHHELD = "withheld";
     private static final String OUTWAITED = "outwaited";
+    private static final String READERS = "readers/";
+
+    enum Verdict {
+        GIVEN,
+        WITHHELD,
+        NOT_BEGUN
+    }
 
     private record Period(int seconds) {}
 
@@ -53,9 +66,51 @@ public final class GraceNotes {
     }
 
     /** One listing shows both notes, since an empty or foreign store lacks a restore's mark too. */
-    boolean givesGrace() throws IOException {
+    Verdict lookAs(String replica) throws IOException {
         List<String> keys = store.listAll(folder).stream().map(ObjectInfo::key).toList();
-        return keys.contains(folder + PERIOD) && !keys.contains(folder + WITHHELD);
+        if (!keys.contains(folder + PERIOD)) {
+            return Verdict.NOT_BEGUN;
+        }
+        try {
+            noteReader(folder + READERS + replica + "/", keys);
+        } catch (IOException fault) {
+            // A store that is full still gives grace. The next look tries again.
+            LOG.debug("The archive cannot note that {} reads it: {}", replica, fault.toString());
+        }
+        return keys.contains(folder + WITHHELD) ? Verdict.WITHHELD : Verdict.GIVEN;
+    }
+
+    /** After a move of the archive, the note that was copied with it is replaced. */
+    private void noteReader(String ownFolder, List<String> keys) throws IOException {
+        String place = place();
+        String note = ownFolder + nameOf(place);
+        if (!keys.contains(note)) {
+            RestoreNotes.putOnce(store, note, place.getBytes(UTF_8));
+        }
+        for (String key : keys) {
+            if (key.startsWith(ownFolder) && !key.equals(note)) {
+                store.delete(key);
+            }
+        }
+    }
+
+    /** By replica, whether this is the store in which it last looked. Replicas of 0.6.0 leave no note. */
+    public Map<String, Boolean> readers() throws IOException {
+        String here = nameOf(place());
+        Map<String, Boolean> readers = new TreeMap<>();
+        for (ObjectInfo note : store.listAll(folder + READERS)) {
+            String[] parts = note.key().substring((folder + READERS).length()).split("/", 2);
+            readers.merge(parts[0], parts.length == 2 && parts[1].equals(here), Boolean::logicalAnd);
+        }
+        return readers;
+    }
+
+    private String place() throws IOException {
+        return store.placeOf(folder + PERIOD);
+    }
+
+    private static String nameOf(String place) {
+        return UUID.nameUUIDFromBytes(place.getBytes(UTF_8)).toString();
     }
 
     void bind(int earlierLeasesS) throws IOException {

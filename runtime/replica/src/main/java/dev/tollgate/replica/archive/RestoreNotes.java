@@ -113,13 +113,20 @@ public final class RestoreNotes {
     }
 
     void look(String prefix) throws IOException {
-        try {
-            store.head(prefix + CLOSED);
+        if (exists(store, prefix + CLOSED)) {
             closed = true;
+        }
+    }
+
+    private static boolean exists(ObjectStore store, String key) throws StoreException {
+        try {
+            store.head(key);
+            return true;
         } catch (StoreException fault) {
             if (fault.kind() != StoreException.Kind.MISSING) {
                 throw fault;
             }
+            return false;
         }
     }
 
@@ -157,9 +164,12 @@ public final class RestoreNotes {
         putOnce(store, key, bytes);
     }
 
+    /** It looks first, since a cell may have begun its archive in a store that ignores the put's condition. */
     static void putOnce(ObjectStore store, String key, byte[] bytes) throws IOException {
         try {
-            store.putIfAbsent(key, Payload.of(bytes));
+            if (!exists(store, key)) {
+                store.putIfAbsent(key, Payload.of(bytes));
+            }
         } catch (StoreException fault) {
             if (fault.kind() != StoreException.Kind.CHANGED) {
                 throw fault;

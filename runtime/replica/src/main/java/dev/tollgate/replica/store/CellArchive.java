@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class CellArchive {
+    public static final String IGNORES_CONDITIONS =
+            "the store ignores If-None-Match, so one writer can replace what another has stored";
+
     static final String SEGMENTS = "segments/";
     static final String NEWEST = "newest/";
     static final String IDS = "ids/";
@@ -121,6 +124,19 @@ public final class CellArchive {
     /** Throws unless the store is the one in which this branch was begun, or a copy of it. */
     public void requireOwnStore() throws IOException {
         ArchiveBranch.require(store, prefix, branch);
+    }
+
+    /** The branch must have been begun. */
+    public boolean honoursConditions() throws IOException {
+        return store.honoursConditions(ArchiveBranch.key(prefix, branch));
+    }
+
+    /** Of the last leader that has uploaded events, or zero. It lists the store now. */
+    public long lastTerm() throws IOException {
+        Optional<StampedPosition> last = furthestOf(list(NEWEST));
+        return (last.isPresent() ? last : furthestOf(list(SEGMENTS)))
+                .map(entry -> entry.position().term())
+                .orElse(0L);
     }
 
     /** For an object that has just been read. It is sought again, since the right store may have come back only after that. */

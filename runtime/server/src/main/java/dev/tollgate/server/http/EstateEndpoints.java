@@ -12,6 +12,7 @@ import dev.tollgate.model.Capability;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.FenceBasis;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.SavedTopology;
 import dev.tollgate.model.Topology;
@@ -39,6 +40,8 @@ final class EstateEndpoints {
     /** A large topology takes seconds and much memory to read, so they take turns, away from the event loops. */
     static final Executor PARSER = Executors.newSingleThreadExecutor(new DefaultThreadFactory("topology-parser", true));
 
+    private static final String FENCE = "/v1/cells/{name}/fence";
+
     private final ClusterRouter cluster;
     private final FenceGuard fenceGuard;
 
@@ -58,8 +61,9 @@ final class EstateEndpoints {
                 new Endpoint("GET", "/v1/topology", Authenticator.Access.ANY_TOKEN, 0, this::topology),
                 new Endpoint("PUT", "/v1/topology", Authenticator.Access.ADMIN, Limits.LARGE_BODY_BYTES, this::amend)
                         .taking(BaseVersion.PARAMETER),
-                new Endpoint(
-                        "POST", "/v1/cells/{name}/fence", Authenticator.Access.ADMIN, Limits.QUERY_BYTES, this::fence));
+                new Endpoint("GET", FENCE, Authenticator.Access.ADMIN, 0, this::fenceBasis),
+                new Endpoint("POST", FENCE, Authenticator.Access.ADMIN, Limits.QUERY_BYTES, this::fence)
+                        .taking(FenceBasis.PARAMETER));
     }
 
     private void capacity(HttpExchange exchange) {
@@ -220,14 +224,27 @@ final class EstateEndpoints {
                                 : amend(now, edited, new BaseVersion(BaseVersion.PARAMETER, base), deadline));
     }
 
+    private void fenceBasis(HttpExchange exchange) {
+        String name = exchange.variable();
+        Deadline deadline = exchange.deadline();
+        exchange.respondWith(
+                cell(name).thenCompose(known -> cluster.askAnyCell(new Request.Report(), name, deadline)),
+                answer -> answer instanceof Answer.Reported reported
+                        ? Response.ok(new FenceBasis(
+                                reported.report().contact(cellIndex(name)).seen()))
+                        : Response.of(answer));
+    }
+
     private void fence(HttpExchange exchange) {
         exchange.checkNoBody();
+        String seen = exchange.text(FenceBasis.PARAMETER);
         String name = exchange.variable();
         Deadline deadline = exchange.deadline();
         exchange.respondWith(
                 cell(name)
                         .thenCompose(known -> fenceGuard.check(name, deadline))
-                        .thenCompose(allowed -> cluster.askAnyCell(new Request.Fence(name), name, deadline)),
+                        .thenRun(() -> fenceGuard.requireBasis(name, seen))
+                        .thenCompose(allowed -> cluster.askAnyCell(new Request.Fence(name, seen), name, deadline)),
                 Response::of);
     }
 

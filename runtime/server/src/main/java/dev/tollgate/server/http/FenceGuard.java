@@ -2,6 +2,8 @@ package dev.tollgate.server.http;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Capability;
+import dev.tollgate.model.FenceBasis;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.server.routing.ClusterRouter;
 import dev.tollgate.server.routing.Deadline;
@@ -13,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a fence back while other cells are silent too. The leader that logs a fence refuses it if any cell that it hears
@@ -42,6 +45,19 @@ final class FenceGuard {
                     .map(other -> checkUnheardBy(other.getKey(), cell, deadline))
                     .toArray(CompletableFuture[]::new));
         });
+    }
+
+    /** Call it after {@link #check}, which brings a node that was paused up to date with the feature level. */
+    void requireBasis(String cell, @Nullable String seen) {
+        if (seen == null
+                && cluster.estate().has(Capability.DATED_FENCES)
+                && !cluster.fencedCells().contains(cell)) {
+            throw new HttpRefusal(
+                    428,
+                    FenceBasis.PARAMETER,
+                    "is missing, so a late copy of this request could shut out a cell that has come back."
+                            + " Add ?seen=TEXT, with the text from a GET of this path.");
+        }
     }
 
     /** The cell that logs the fence may not hear this witness, though this node does. */

@@ -3,6 +3,7 @@ package dev.tollgate.server.http;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.FenceBasis;
 import dev.tollgate.model.Footprint;
 import dev.tollgate.model.GroupRenewal;
 import dev.tollgate.model.InvalidInputException;
@@ -108,7 +109,8 @@ record Response(int status, Object body, int pauseS) {
         } else if (answer instanceof Answer.Unknown) {
             return problem(404, "id", "has no decision, and is not waiting. Submit its query.");
         } else if (answer instanceof Answer.Invalid invalid) {
-            boolean stale = invalid.field().equals(BaseVersion.PARAMETER);
+            boolean stale = invalid.field().equals(BaseVersion.PARAMETER)
+                    || invalid.field().equals(FenceBasis.PARAMETER);
             return problem(stale ? 409 : 400, invalid.field(), invalid.problem());
         } else if (answer instanceof Answer.Gone gone) {
             return problem(410, "", gone.why());

@@ -4,6 +4,7 @@ import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateException;
+import dev.tollgate.console.Fencing;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.InvalidInputException;
@@ -91,7 +92,7 @@ final class Contention {
         stage.verdict.require(
                 2 * held > link.capacity(),
                 "the operator sees that it holds %,d kbit/s of %s".formatted(held, link.name()));
-        BlockingClient.await(stage.operator.request("POST", "/v1/cells/" + lost.name() + "/fence", null, Object.class));
+        Fencing.fence(stage.operator, lost.name());
         long fencedUs = ClientClock.micros();
         take(stage, link, ownerSite).close();
         stage.verdict.note(

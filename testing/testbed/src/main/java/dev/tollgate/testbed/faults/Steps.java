@@ -3,6 +3,7 @@ package dev.tollgate.testbed.faults;
 import static dev.tollgate.client.BlockingClient.await;
 
 import dev.tollgate.client.Reservation;
+import dev.tollgate.console.Fencing;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.Decision;
@@ -94,7 +95,7 @@ final class Steps {
     Fault loseAndFence(String lost) throws IOException, InterruptedException {
         Fault death = stage.saboteur.kill(stage.replicas(cell(lost)));
         stage.pass(6);
-        await(stage.operator.request("POST", "/v1/cells/" + lost + "/fence", null, Object.class));
+        Fencing.fence(stage.operator, lost);
         return death;
     }
 

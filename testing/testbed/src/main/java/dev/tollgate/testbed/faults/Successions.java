@@ -5,6 +5,7 @@ import static dev.tollgate.client.BlockingClient.await;
 import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateException;
+import dev.tollgate.console.Fencing;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.model.Assignment;
 import dev.tollgate.model.Cell;
@@ -83,7 +84,7 @@ final class Successions {
         stage.verdict.require(
                 stage.operator.blocking().newId("q", site).contains("@" + site + ":"),
                 "a new ID of " + site + " gets another home");
-        await(stage.operator.request("POST", "/v1/cells/" + lost.name() + "/fence", null, Object.class));
+        Fencing.fence(stage.operator, lost.name());
         cut.repair();
         wreck.repair();
         String heir = lost.name() + "-2";
