@@ -53,6 +53,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Ownership that can move](ownership.md)
 - [Restoring a cell as a new generation](restore.md)
 - [A cell's grace: how a restore knows that the old cell has stopped](grace.md)
+- [Only the original archive arbitrates, and a fence states what it saw](original-archive.md)
 - [Recovering from an overload, and losses near the peak](overload.md)
 - [A path of their own for renewals and endings](lease-path.md)
 - [The feature level](feature-level.md)

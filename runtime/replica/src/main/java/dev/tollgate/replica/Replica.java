@@ -507,6 +507,11 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
+        public boolean hasArchivedVersion(long version) {
+            return archiver != null && archiver.hasVersion(version);
+        }
+
+        @Override
         public List<Problem> archiveProblems() {
             LedgerView view = ledger;
             return archive == null && view != null && view.progress().archived() != null

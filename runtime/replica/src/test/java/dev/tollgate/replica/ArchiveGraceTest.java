@@ -5,10 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
+import dev.tollgate.model.Assignment;
+import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Problem;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.archive.GraceNotes;
+import dev.tollgate.replica.store.CellArchive;
 import dev.tollgate.replica.store.DataFolder;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -102,11 +106,7 @@ class ArchiveGraceTest {
             GraceNotes original = awaitBinding();
             TestCell.awaitTrue(() -> readersOf(original).equals(List.of(true, true, true)));
             cell.stopAll();
-            Path copy = root.resolve("copy");
-            assertThat(new ProcessBuilder("cp", "-a", folder().toString(), copy.toString())
-                            .start()
-                            .waitFor())
-                    .isZero();
+            Path copy = copyOfTheStore();
             try (ObjectStore moved = ObjectStore.open("file://" + copy, null)) {
                 GraceNotes copied =
                         new GraceNotes(moved, generationsWithABinding().get(0));
@@ -157,6 +157,79 @@ class ArchiveGraceTest {
             assertThat(bucket.written).noneMatch(key -> key.endsWith("period.json") || key.endsWith("binding.json"));
             assertThat(requireNonNull(notes.binding()).graceS()).isEqualTo(600);
         }
+    }
+
+    @Test
+    void aNewCellGetsItsFoundingOnlyOnceTheArchiveHasThatVersion() throws Exception {
+        try (TestCell cell = cell().archivingIn(folder()).startAll()) {
+            awaitBinding();
+            cell.ask(LONG_LEASE);
+            ClusterConfig before = ((Answer.Synced) cell.ask(new Request.Sync())).charter();
+            List<String> site = List.of(before.topology().sites().get(0).name());
+            Request add =
+                    new Request.Assign("new", new Assignment(true, site, List.of(), null, null), before.version());
+            Files.move(folder(), root.resolve("away"));
+
+            TestCell.awaitTrue(() -> cell.ask(cell.leader(), add).toString().contains("once the archive has"));
+
+            Files.move(root.resolve("away"), folder());
+            assertThat(cell.ask(add)).isInstanceOf(Answer.Synced.class);
+        }
+    }
+
+    @Test
+    @KnownBug("NEW5020")
+    void theStoreThatACellHasLeftNoLongerCountsAsTheOriginal() throws Exception {
+        try (TestCell cell = cell().archivingIn(folder()).startAll()) {
+            GraceNotes left = awaitBinding();
+            cell.stopAll();
+            cell.archivingIn(copyOfTheStore()).startAll().ask(LONG_LEASE);
+
+            assertThat(readersOf(left)).contains(false);
+        }
+    }
+
+    @Test
+    @KnownBug("MA39")
+    void aCellServesAfterARebootOfAllItsReplicasWhileItsStoreIsDown() throws Exception {
+        try (TestCell cell = cell().archivingIn(folder()).startAll()) {
+            awaitBinding();
+            cell.ask(LONG_LEASE);
+            cell.stopAll();
+            Files.move(folder(), root.resolve("away"));
+            for (int replica = 0; replica < 3; replica++) {
+                Files.deleteIfExists(DataFolder.existing(cell.folder(replica)).graceFile());
+            }
+
+            assertThat(cell.startAll().ask(new Request.Renew("q"))).isInstanceOf(Answer.Recorded.class);
+        }
+    }
+
+    @Test
+    @KnownBug("MA13")
+    void aRestoreFindsEveryDecisionThatWasAnswered() throws Exception {
+        try (TestCell cell = cell().archivingIn(folder()).startAll()) {
+            awaitBinding();
+            cell.ask(LONG_LEASE);
+            Files.move(folder(), root.resolve("away"));
+            cell.settle("late", 1);
+            long answered = ((Answer.Synced) cell.ask(new Request.Sync())).lastSeq();
+            cell.stopAll();
+            Files.move(root.resolve("away"), folder());
+
+            String[] prefix = generationsWithABinding().get(0).split("/", -1);
+            assertThat(CellArchive.find(store, prefix[0], prefix[1]).get(0).lastSeq())
+                    .isGreaterThanOrEqualTo(answered);
+        }
+    }
+
+    private Path copyOfTheStore() throws IOException, InterruptedException {
+        Path copy = root.resolve("copy");
+        assertThat(new ProcessBuilder("cp", "-a", folder().toString(), copy.toString())
+                        .start()
+                        .waitFor())
+                .isZero();
+        return copy;
     }
 
     private static List<Boolean> readersOf(GraceNotes notes) {

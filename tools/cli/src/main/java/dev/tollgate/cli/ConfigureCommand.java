@@ -112,12 +112,32 @@ final class ConfigureCommand implements Callable<Integer> {
                 .distinct()
                 .forEach(host -> System.out.println("mkdir " + host + " " + changes.dataDir()));
         changes.toStart().forEach(seat -> System.out.println("start " + seat.host() + " " + seat.name()));
+        printRestarts(changes.toRestart());
         if (System.out.checkError()) {
             throw new UncheckedIOException(new IOException("The steps could not be written. Run it again."));
         }
         System.err.println(out + " is up to date. " + changes.changedHosts().size() + " hosts have new files.");
+        for (Seat seat : changes.stillToMove()) {
+            System.err.println(
+                    seat.name() + " stays at " + seat.member().site() + " for now, since it may vote and only a"
+                            + " minority can move at a time. Run this again once the cell's replicas are ready.");
+        }
         if (Files.exists(out.resolve(Revocations.FILE))) {
             System.err.println("Each client needs " + out.resolve(Revocations.FILE) + " beside its authority.pem.");
+        }
+    }
+
+    /** One replica at a time. None gets ready alone, so those that are stopped, as for a move of the archive, start first. */
+    private static void printRestarts(List<Seat> seats) {
+        seats.stream()
+                .filter(seat -> seat.member().replica())
+                .forEach(seat -> System.out.println("start " + seat.host() + " " + seat.name()));
+        for (Seat seat : seats) {
+            System.out.println("stop  " + seat.host() + " " + seat.name());
+            System.out.println("start " + seat.host() + " " + seat.name());
+            if (seat.member().replica()) {
+                System.out.println("await " + seat.host() + " " + seat.name());
+            }
         }
     }
 }

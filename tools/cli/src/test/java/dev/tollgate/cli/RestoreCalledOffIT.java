@@ -38,7 +38,7 @@ class RestoreCalledOffIT {
     @Test
     void aRestoreThatIsRefusedOrCalledOffLeavesNoMark() throws Exception {
         Path archive = folder.resolve("archive");
-        Options options = Options.of(TWO_REGIONS).withCells(2).withReplicas(1).withWan(false);
+        Options options = Options.of(TWO_REGIONS).withCells(2).withReplicas(3).withWan(false);
         try (LocalCluster cluster = LocalCluster.prepare(folder.resolve("cluster"), options, Lifetime.ATTACHED)) {
             cluster.useArchive(new ArchiveChoice("file://" + archive, null, null));
             cluster.start(line -> {});
@@ -68,7 +68,9 @@ class RestoreCalledOffIT {
 
             // No node answers at the start, and only one cell comes back.
             String[] europe = cluster.nodes().nodes().stream()
-                    .filter(node -> node.site().equals("a"))
+                    .filter(node -> node.role().equals("replica")
+                            ? node.cell().equals("eu")
+                            : node.site().equals("a"))
                     .map(Node::name)
                     .toArray(String[]::new);
             try (Launch asking = restoreUntilItWaits()) {

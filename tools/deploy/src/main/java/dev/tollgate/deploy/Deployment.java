@@ -104,6 +104,13 @@ public record Deployment(
                 .anyMatch(site -> listed.at(site).isEmpty());
     }
 
+    List<Seat> standbysToMove() {
+        return seats.stream()
+                .filter(seat -> seat.member().standby()
+                        && !ReplicaSites.isUsable(seat.member().site(), latest, added.fencedCells()))
+                .toList();
+    }
+
     /** Of the agents whose hosts are still listed. */
     List<URI> agentUrls(Hosts listed) {
         return seats.stream()

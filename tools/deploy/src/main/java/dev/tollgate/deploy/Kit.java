@@ -65,7 +65,8 @@ public final class Kit {
     /**
      * What the operator has to carry out.
      *
-     * @param toStart with those of {@code toStop} that must restart to take up their new files
+     * @param toRestart those that stay where they are, and refuse their new files while they run
+     * @param stillToMove standbys at sites that are gone, which a later run moves
      * @param changedHosts those whose folder must be copied again
      * @param founders the replicas of new cells, whose founding tickets must be moved to their hosts
      * @param dataDir the folder that a replica's host needs, or null if systemd makes it
@@ -73,6 +74,8 @@ public final class Kit {
     public record Changes(
             List<Seat> toStart,
             List<Seat> toStop,
+            List<Seat> toRestart,
+            List<Seat> stillToMove,
             Set<String> changedHosts,
             List<Seat> founders,
             @Nullable String dataDir) {}
@@ -139,26 +142,33 @@ public final class Kit {
         kit.removeAllBut(deployment);
         kit.writeAll(deployment, archive, before == null);
         kit.handOutCredentials(deployment, store);
-        List<Seat> toStop = new ArrayList<>(without(old, deployment.seats()));
-        List<Seat> toStart = new ArrayList<>(without(deployment.seats(), old));
+        List<Seat> toStop = without(old, deployment.seats());
+        List<Seat> toStart = without(deployment.seats(), old);
         List<Seat> founders = toStart.stream()
                 .filter(seat -> seat.member().replica()
                         && !seat.member().standby()
                         && old.stream().noneMatch(one -> one.member().sharesLogWith(seat.member())))
                 .toList();
         kit.issueTickets(old, founders);
+        List<Seat> toRestart = new ArrayList<>();
         for (Seat kept : without(deployment.seats(), toStart)) {
             if (before != null
                     && ConfigFile.needsRestart(
                             ArchiveChoice.giveTo(before.config(kept), archiveBefore),
                             ArchiveChoice.giveTo(deployment.config(kept), archive))) {
-                toStop.add(kept);
-                toStart.add(kept);
+                toRestart.add(kept);
             }
         }
         HostDigests digests = HostDigests.of(root.resolve("hosts"));
         String ownFolder = deployment.dataDir().equals(DEFAULT_DATA_DIR) ? null : deployment.dataDir();
-        Changes changes = new Changes(toStart, toStop, digests.changedSince(announced), founders, ownFolder);
+        Changes changes = new Changes(
+                toStart,
+                toStop,
+                toRestart,
+                deployment.standbysToMove(),
+                digests.changedSince(announced),
+                founders,
+                ownFolder);
         announce.accept(changes);
         if (archive != null) {
             kit.putJson(root.resolve(ArchiveChoice.FILE), archive);

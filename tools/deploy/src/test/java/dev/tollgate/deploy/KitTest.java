@@ -265,7 +265,8 @@ class KitTest {
     @Test
     void aSecondRunChangesNothing() throws Exception {
         write("a", "b", "c");
-        assertThat(write("a", "b", "c")).isEqualTo(new Kit.Changes(List.of(), List.of(), Set.of(), List.of(), null));
+        assertThat(write("a", "b", "c"))
+                .isEqualTo(new Kit.Changes(List.of(), List.of(), List.of(), List.of(), Set.of(), List.of(), null));
     }
 
     @Test
@@ -539,7 +540,8 @@ class KitTest {
         Kit.Changes added = Kit.write(
                 out, order, null, Kit.RunningCluster.UNREACHABLE, new ArchiveChoice("s3://old", "keys"), changes -> {});
 
-        assertThat(added.toStop()).isEqualTo(replicas);
+        assertThat(added.toRestart()).isEqualTo(replicas);
+        assertThat(added.toStop()).isEmpty();
         assertThat(Kit.write(out, order).changedHosts()).isEmpty();
         for (Seat replica : replicas) {
             assertThat(Path.of(config(replica).archive().credentialsFile())).hasContent("keys");

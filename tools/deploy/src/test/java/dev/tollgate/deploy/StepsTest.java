@@ -58,6 +58,20 @@ class StepsTest {
         assertThat(Files.readAllLines(folder.resolve("asked"))).containsExactly(host, host);
     }
 
+    @Test
+    void aReplicaThatDoesNotGetReadyKeepsTheNextFromStopping() throws Exception {
+        Files.writeString(folder.resolve("runbook.sh"), "await() { [ $1 != second ]; }");
+        Files.writeString(folder.resolve("steps"), "await h first\nstop h second\nawait h second\nstop h third\n");
+        String local = "ssh() { echo \"${*: -1}\" >> asked; }\n" + loop().replace("/opt/tollgate/deploy/", "./");
+
+        new ProcessBuilder("bash", "-c", local)
+                .directory(folder.toFile())
+                .start()
+                .waitFor();
+
+        assertThat(Files.readAllLines(folder.resolve("asked"))).containsExactly("tollgate@second");
+    }
+
     private static String loop() throws Exception {
         Matcher loop = Pattern.compile("(?s)while read -r step.*?done < steps")
                 .matcher(Files.readString(Path.of("../../docs/deployment.md")));

@@ -39,6 +39,8 @@ public final class AdminHandler {
             "Only the first cell that is not fenced changes the topology, once the others know of the fence.");
     private static final Answer RESTORED = new Answer.Unavailable(
             "After an override, the topology changes only once every other cell has answered, or is fenced.");
+    private static final Answer NOT_ARCHIVED =
+            new Answer.Unavailable("The cell has been added, but may start only once the archive has that version.");
     private static final Answer OUTDATED_FENCE = new Answer.Invalid(
             FenceBasis.PARAMETER,
             "is over a minute old or from another leader, or the cell has been heard since. Read it again.");
@@ -103,7 +105,10 @@ public final class AdminHandler {
     }
 
     /** A repeat finds nothing to change, and a late one undoes no later change. */
-    private void assign(String cell, Assignment assignment, long baseVersion, Consumer<Answer> reply) {
+    private void assign(String cell, Assignment assignment, long baseVersion, Consumer<Answer> asker) {
+        Consumer<Answer> reply = assignment.create() && assignment.restores() == null
+                ? answer -> asker.accept(onceArchived(answer))
+                : asker;
         if (peers.isFenced(states.cell())) {
             reply.accept(whyNotAmending());
             return;
@@ -128,6 +133,18 @@ public final class AdminHandler {
                             reply,
                             outcome -> states.estate().charter().equals(next) ? synced() : stale(baseVersion));
         }
+    }
+
+    /**
+     * A new cell is founded on this answer. If every cell were then lost, and no archive had the version, a restore would
+     * give the new cell's number to another, which would decide its IDs again.
+     */
+    private Answer onceArchived(Answer answer) {
+        return answer instanceof Answer.Synced synced
+                        && states.ledger().progress().archived() != null
+                        && !context.outbox().hasArchivedVersion(synced.charter().version())
+                ? NOT_ARCHIVED
+                : answer;
     }
 
     private Answer whyNotAmending() {

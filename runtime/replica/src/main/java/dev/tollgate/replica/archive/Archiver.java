@@ -115,6 +115,10 @@ public final class Archiver implements AutoCloseable {
         return now == null ? null : now.writer.uploaded();
     }
 
+    public boolean hasVersion(long version) {
+        return notes.savedVersion() >= version;
+    }
+
     /** Whether a restore has closed this generation's archive. */
     public boolean isClosed() {
         return notes.isClosed();

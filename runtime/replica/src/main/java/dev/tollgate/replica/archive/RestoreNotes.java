@@ -40,6 +40,7 @@ public final class RestoreNotes {
     private final ObjectStore store;
     private final Set<String> savedKeys = new HashSet<>();
     private volatile boolean closed;
+    private volatile long savedVersion;
 
     public RestoreNotes(ObjectStore store) {
         this.store = store;
@@ -107,6 +108,11 @@ public final class RestoreNotes {
                 .toList();
     }
 
+    /** Of the last configuration that this replica has saved, or zero. */
+    long savedVersion() {
+        return savedVersion;
+    }
+
     /** As of the last {@link #look}. */
     boolean isClosed() {
         return closed;
@@ -140,6 +146,7 @@ public final class RestoreNotes {
         String key = configs(archive.prefix(), archive.branch())
                 + String.format(Locale.ROOT, "%016d-%04d.json", config.version(), fenced.size());
         saveOnce(archive, key, () -> TopologyView.of(config, false, fenced));
+        savedVersion = config.version();
         saveChronology(archive, ledger.dates().revision(), ledger.dates().chronology());
     }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,6 +77,7 @@ public record ReplicaSites(
         Map<String, List<String>> changed = new TreeMap<>(byCell);
         Resilience goal = resilience.with(asked.resilience());
         SitePicker picker = picker(latest, fencedCells);
+        Map<String, Integer> movesLeft = new TreeMap<>();
         for (Cell cell : applyTo(latest).cells()) {
             List<String> wanted = asked.replicaSites().get(cell.name());
             if (wanted == null && asked.replicas() != null && !fencedCells.contains(cell.name())) {
@@ -96,8 +98,13 @@ public record ReplicaSites(
             if (!next.equals(cell.replicaSites())) {
                 changed.put(cell.name(), next);
             }
+            List<String> now = cell.replicaSites();
+            long moving = IntStream.range(0, now.size())
+                    .filter(at -> !now.get(at).equals(next.get(at)))
+                    .count();
+            movesLeft.put(cell.name(), Math.max(1, now.size() / 2) - (int) moving);
         }
-        return new ReplicaSites(changed, standbys, goal).withStandbys(latest, fencedCells);
+        return new ReplicaSites(changed, standbys, goal).withStandbys(latest, fencedCells, movesLeft);
     }
 
     /** Places the cells that {@code cell add} has made since {@code known}. They have no records yet, so any may move. */
@@ -109,10 +116,16 @@ public record ReplicaSites(
                     .skip(known.cells().size())
                     .forEach(cell -> changed.put(cell.name(), picker.overRegions(cell.replicaSites())));
         }
-        return new ReplicaSites(changed, standbys, resilience).withStandbys(answer.charter(), answer.fencedCells());
+        return new ReplicaSites(changed, standbys, resilience)
+                .withStandbys(answer.charter(), answer.fencedCells(), Map.of());
     }
 
-    private ReplicaSites withStandbys(ClusterConfig latest, List<String> fencedCells) {
+    public static boolean isUsable(String site, ClusterConfig latest, List<String> fencedCells) {
+        return picker(latest, fencedCells).isUsable(site);
+    }
+
+    /** A standby may vote by now, and starts empty if it moves. So it counts towards the minority that may move at once. */
+    private ReplicaSites withStandbys(ClusterConfig latest, List<String> fencedCells, Map<String, Integer> movesLeft) {
         int count = requireNonNullElse(resilience.standbys(), 0);
         SitePicker picker = picker(latest, fencedCells);
         Map<String, List<String>> placed = new TreeMap<>(standbys);
@@ -125,7 +138,9 @@ public record ReplicaSites(
                                 + ", and any of them may vote by now. Leave it out, or give more.");
             }
             if (count > 0 && !fencedCells.contains(cell.name())) {
-                placed.put(cell.name(), picker.standbys(cell.replicaSites(), now, count));
+                placed.put(
+                        cell.name(),
+                        picker.standbys(cell.replicaSites(), now, count, movesLeft.getOrDefault(cell.name(), 0)));
             }
         }
         return new ReplicaSites(byCell, placed, resilience);

@@ -27,6 +27,10 @@ final class SitePicker {
                 .toList();
     }
 
+    boolean isUsable(String site) {
+        return usable.contains(site);
+    }
+
     boolean givesARegionMost(List<String> replicas) {
         return replicas.stream().anyMatch(site -> 2 * inRegionOf(site, replicas) > replicas.size());
     }
@@ -61,14 +65,15 @@ final class SitePicker {
     }
 
     /**
-     * Keeps the standbys that are placed, unless their sites are gone, and places the rest. Where commits stay within the
+     * Keeps the standbys that are placed, but for up to {@code mostMoves} whose sites are gone, and places the rest. Where commits stay within the
      * leader's region, they stand close to it. Otherwise each region gets one in turn, the one with fewest voters first,
      * since a standby there can replace any voter.
      */
-    List<String> standbys(List<String> voters, List<String> placed, int count) {
+    List<String> standbys(List<String> voters, List<String> placed, int count, int mostMoves) {
         List<String> standbys = new ArrayList<>();
+        int movesLeft = mostMoves;
         for (int next = 0; next < count; next++) {
-            boolean stays = next < placed.size() && usable.contains(placed.get(next));
+            boolean stays = next < placed.size() && (isUsable(placed.get(next)) || movesLeft-- <= 0);
             standbys.add(stays ? placed.get(next) : nextStandby(voters, standbys));
         }
         return standbys;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.deploy.layout.Resilience.Survive;
+import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Link;
@@ -82,6 +83,34 @@ class ReplicaSitesTest {
         assertThat(placed.standbys().values())
                 .hasSize(3)
                 .allMatch(sites -> sites.size() == 3 && mostInOneRegion(sites) == 1);
+    }
+
+    @Test
+    void aStandbyCountsTowardsTheMinorityThatMovesAtOnce() {
+        Founding first =
+                new Founding(null, null, Map.of("all", List.of("a0", "a1", "a2")), new Resilience(null, 2, null));
+        ClusterConfig charter = first.charter(topology("9"));
+        ReplicaSites before = change(ReplicaSites.AS_FOUNDED, first, charter);
+        List<String> closed = new ArrayList<>(before.standbysOf("all"));
+        closed.add("a2");
+        ClusterConfig retired = new Amendment(charter, List.of())
+                .edit(charter.topology()
+                        .withSites(charter.topology().sites().stream()
+                                .map(site -> closed.contains(site.name())
+                                        ? new Site(site.name(), "a", 1, 8, Site.State.RETIRED)
+                                        : site)
+                                .toList()));
+
+        ReplicaSites voterMoved =
+                change(before, new Founding(null, null, Map.of("all", List.of("a0", "a1", "a8"))), retired);
+        ReplicaSites oneStandbyMoved = change(voterMoved, Founding.DEFAULT, retired);
+
+        assertThat(voterMoved.standbys()).isEqualTo(before.standbys());
+        assertThat(oneStandbyMoved.standbysOf("all"))
+                .filteredOn(closed::contains)
+                .hasSize(1);
+        assertThat(change(oneStandbyMoved, Founding.DEFAULT, retired).standbysOf("all"))
+                .noneMatch(closed::contains);
     }
 
     private static ReplicaSites change(ReplicaSites before, Founding asked, ClusterConfig charter) {
