@@ -213,7 +213,7 @@ class ArchiveGraceTest {
             cell.ask(LONG_LEASE);
             Files.move(folder(), root.resolve("away"));
             cell.settle("late", 1);
-            long answered = ((Answer.Synced) cell.ask(new Request.Sync())).lastSeq();
+            long answered = ((Answer.Synced) cell.ask(new Request.Sync())).seq();
             cell.stopAll();
             Files.move(root.resolve("away"), folder());
 
