@@ -60,7 +60,7 @@ class RestoreCalledOffIT {
             Files.move(folder.resolve("away"), ofUs);
             assertThat(cellsWith("/withheld")).isZero();
 
-            try (Launch interrupted = restoreUntilItWaits()) {
+            try (Launch interrupted = onceItWaits(restore("--accept-data-loss"))) {
                 interrupted.process.destroy();
                 interrupted.process.waitFor();
                 assertThat(cellsWith("/withheld")).isZero();
@@ -73,14 +73,25 @@ class RestoreCalledOffIT {
                             : node.site().equals("a"))
                     .map(Node::name)
                     .toArray(String[]::new);
-            try (Launch asking = restoreUntilItWaits()) {
+            try (Launch asking = onceItWaits(restore("--accept-data-loss"))) {
                 cluster.restart(europe);
                 assertThat(asking.expect(2)).contains("still answer");
                 assertThat(cellsWith("/withheld")).isZero();
             }
 
             cluster.killAll();
-            try (Launch outOfReach = restoreUntilItWaits("--url=http://" + Ports.HOST + ":" + Ports.free())) {
+            try (Launch outOfReach = onceItWaits(Launch.tollgate(
+                    folder,
+                    "cell",
+                    "restore",
+                    "eu",
+                    "--all-cells-lost",
+                    "--patience=0",
+                    "--accept-data-loss",
+                    "--url=http://" + Ports.HOST + ":" + Ports.free(),
+                    "--cluster-id=" + cluster.charter().clusterId(),
+                    "--archive=file://" + archive,
+                    "--out=join.json"))) {
                 cluster.restart(europe);
                 assertThat(outOfReach.expect(2)).contains("eu", "elected a leader");
                 assertThat(cellsWith("/withheld")).isZero();
@@ -88,9 +99,7 @@ class RestoreCalledOffIT {
         }
     }
 
-    private Launch restoreUntilItWaits(String... arguments) throws IOException, InterruptedException {
-        Launch restore = restore(Stream.concat(Stream.of(arguments), Stream.of("--accept-data-loss"))
-                .toArray(String[]::new));
+    private Launch onceItWaits(Launch restore) throws IOException, InterruptedException {
         Poll.await(PATIENCE, () -> cellsWith("/withheld") == 2 || !restore.process.isAlive());
         assertThat(restore.process.isAlive()).as(restore.output()).isTrue();
         return restore;

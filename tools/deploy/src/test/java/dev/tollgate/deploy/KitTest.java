@@ -362,9 +362,8 @@ class KitTest {
         asked = new Founding(null, null, Map.of("all", List.of("a", "b", "d")));
         Kit.Changes changes = write("a", "b", "c", "d");
         assertThat(List.of(changes.toStop(), changes.toStart()))
-                .allSatisfy(seats -> assertThat(seats)
-                        .extracting(Seat::name)
-                        .containsExactly("all-replica-3", "c-relay-1", "d-relay-1"));
+                .allSatisfy(seats -> assertThat(seats).extracting(Seat::name).containsExactly("all-replica-3"));
+        assertThat(changes.toRestart()).extracting(Seat::name).containsExactly("c-relay-1", "d-relay-1");
     }
 
     @Test
