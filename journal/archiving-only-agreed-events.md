@@ -59,7 +59,7 @@ A leader whose events were changed on their way to its disk uploaded them first 
 | Mend the wrong replica as the scrub does. | That adds its own later events again, and waits for another's next checkpoint. |
 
 **What a vote cannot tell.** Two replicas that differ wait for the third. If that one has meanwhile copied the wrong one's checkpoint, it repeats the fault, and the two outvote the sound one, whose files stay in `parted/`.
-A wrong leader also answers from its own disk until its next upload, about 2 s later. A cell with no archive takes no vote.
+A wrong leader also answers from its own disk until its next upload, about 2 s later. A cell with no archive takes [the same vote](bugs/bug-MA23-wrong-event-becomes-history.md) every few seconds.
 
 ## Tests
 

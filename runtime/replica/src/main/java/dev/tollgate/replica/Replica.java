@@ -105,6 +105,7 @@ public final class Replica implements AutoCloseable {
     private final WholeHistory history;
     private final EarlierGenerations earlierGenerations;
     private final @Nullable Archiver archiver;
+    private final HistoryComparison comparison;
     private final Grace grace;
 
     /** Returns once it listens. It takes part once it has heard from the cell's other replicas. */
@@ -131,6 +132,8 @@ public final class Replica implements AutoCloseable {
         inquiries.start();
         if (archiver != null) {
             archiver.start();
+        } else {
+            comparison.start();
         }
     }
 
@@ -171,6 +174,7 @@ public final class Replica implements AutoCloseable {
                         data.scratch().resolve("uploads"),
                         grace,
                         requireNonNull(config.archive()).graceOrDefaultS());
+        comparison = new HistoryComparison(consensus);
         heapShare = new HeapShare(config.name(), () -> consensus.activity().leaseBytes());
         leaderThread = new LeaderThread(
                 consensus,
@@ -413,6 +417,7 @@ public final class Replica implements AutoCloseable {
         inquiries.close();
         records.close();
         archivedRecords.close();
+        comparison.close();
         stopped.complete(null);
         try (claim;
                 archive;

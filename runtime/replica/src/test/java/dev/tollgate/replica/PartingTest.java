@@ -22,6 +22,7 @@ import dev.tollgate.replica.store.CellArchive;
 import dev.tollgate.replica.store.CheckpointForgery;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.DiskHistory;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
@@ -281,6 +282,47 @@ class PartingTest {
             awaitArchivedEnding();
             awaitRefill(cell, wrong);
             cell.awaitAgreement();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void aReplicaWithChangedEventsIsRefilledInACellWithNoArchive(int afterLeader) throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            cell.awaitAgreement();
+            int wrong = (cell.leader() + afterLeader) % 3;
+            cell.mayPart.add(wrong);
+
+            endOneQueryWronglyAt(cell, wrong);
+
+            awaitRefill(cell, wrong);
+            cell.awaitAgreement();
+            assertThat(TestCell.history(cell.get(wrong)))
+                    .filteredOn(event -> event instanceof Event.Release release
+                            && release.id().equals("wrong0"))
+                    .extracting(event -> ((Event.Release) event).cause())
+                    .containsExactly(Lease.State.COMPLETED);
+        }
+    }
+
+    @Test
+    @KnownBug("MA23")
+    void aWrongLeaderAndItsCopyDoNotOutvoteTheSoundReplica() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0)
+                .archivingIn(root.resolve("store"))
+                .startAll()) {
+            cell.awaitAgreement();
+            int leader = cell.leader();
+            int away = (leader + 2) % 3;
+            IntStream.range(0, 3).forEach(cell.mayPart::add);
+            cell.stop(away);
+            endOneQueryWronglyAt(cell, leader);
+            cell.admitUntilPurged(
+                    leader, Internals.division(cell.get(leader)).getRaftLog().getLastCommittedIndex());
+
+            cell.start(away);
+
+            awaitArchivedEnding();
         }
     }
 
