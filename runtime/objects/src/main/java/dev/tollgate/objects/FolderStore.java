@@ -1,5 +1,7 @@
 package dev.tollgate.objects;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.objects.StoreException.Kind;
 import java.io.IOException;
 import java.io.InputStream;
@@ -77,7 +79,7 @@ final class FolderStore implements ObjectStore {
                 // Inodes are used again, and the kernel's stamps are too coarse to tell quick writes apart.
                 Files.setLastModifiedTime(upload, FileTime.from(Instant.now()));
                 force(upload);
-                Files.createDirectories(file.getParent());
+                createBelow(root, requireNonNull(file.getParent()));
                 Optional<ObjectInfo> stored = publishing.publish(upload);
                 // A writer that has lost relies on the winner's object, and the winner may be paused before its syncs.
                 for (Path folder = file.getParent();
@@ -260,7 +262,22 @@ final class FolderStore implements ObjectStore {
     }
 
     private Path uploads() throws IOException {
-        return Files.createDirectories(root.resolve(UPLOADS));
+        return createBelow(root, root.resolve(UPLOADS));
+    }
+
+    /** The root may go away during a put. If that made it again, it would pass for an empty store. */
+    static Path createBelow(Path root, Path folder) throws IOException {
+        if (!folder.equals(root) && !Files.isDirectory(folder)) {
+            createBelow(root, requireNonNull(folder.getParent()));
+            try {
+                Files.createDirectory(folder);
+            } catch (FileAlreadyExistsException byAnotherWriter) {
+                if (!Files.isDirectory(folder)) {
+                    throw byAnotherWriter;
+                }
+            }
+        }
+        return folder;
     }
 
     private Path file(String key) {

@@ -3,6 +3,7 @@ package dev.tollgate.objects;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.objects.StoreException.Kind;
 import java.io.IOException;
@@ -27,6 +28,16 @@ class FolderStoreTest extends ObjectStoreContract {
         assertFails(Kind.UNREACHABLE, () -> store.head("key"));
         assertFails(Kind.UNREACHABLE, () -> store.listAll(""));
         assertFails(Kind.UNREACHABLE, () -> store.putIfAbsent("key", text("one")));
+    }
+
+    @Test
+    void aFolderThatGoesAwayDuringAPutIsNotMadeAgain() throws IOException {
+        Path root = folder.resolve("store");
+        Files.move(root, folder.resolve("away"));
+
+        assertThatThrownBy(() -> FolderStore.createBelow(root, root.resolve("a/b")))
+                .isInstanceOf(IOException.class);
+        assertThat(root).doesNotExist();
     }
 
     @Test
