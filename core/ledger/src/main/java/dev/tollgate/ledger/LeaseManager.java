@@ -187,12 +187,19 @@ final class LeaseManager {
         return decisions.submitterOf(held);
     }
 
+    /** An old ID's look-up may wait for the disk, so a replica that answers nobody makes none. */
     Outcome read(String id) {
         Leases.Held held = live(id);
         if (held != null) {
             return found(held, false);
         }
-        return requireNonNullElse(history.peek(id), UNKNOWN);
+        return reports ? requireNonNullElse(history.peek(id), UNKNOWN) : UNREPORTED;
+    }
+
+    /** For a record whose effect depends on whether the ID is decided. */
+    private Outcome lookUp(String id) {
+        Outcome known = read(id);
+        return reports || leases.find(id) != null ? known : requireNonNullElse(history.peek(id), UNKNOWN);
     }
 
     /** The record that keeps another decision out, which only a race between the leader's own entries asks for. */
@@ -201,7 +208,7 @@ final class LeaseManager {
         if (leases.find(id) == null && history.isSurelyNew(id)) {
             return null;
         }
-        Outcome known = read(id);
+        Outcome known = lookUp(id);
         if (known instanceof Outcome.Settled) {
             return found(requireNonNull(history.find(id)));
         }
@@ -336,6 +343,9 @@ final class LeaseManager {
 
     /** A holder that has a name, by its label or its resume, ends its query under that name. */
     private boolean isAnotherCallers(String id, @Nullable String holder) {
+        if (Holder.ANOTHER.equals(holder) && accounts.estate().has(Capability.DISCLAIMED_ENDINGS)) {
+            return true;
+        }
         if (holder != null || !accounts.estate().has(Capability.CONFIRMED_ENDINGS)) {
             return false;
         }
@@ -359,7 +369,8 @@ final class LeaseManager {
             return read(id);
         }
         Snapshot.ReplacedLease kept = Snapshot.ReplacedLease.withoutSuccessor(
-                held.stored(), held.resumption == null ? List.of(requireNonNull(submitterOf(held))) : null);
+                held.stored(),
+                held.resumption == null ? List.of(requireNonNullElse(submitterOf(held), Holder.NO_NAME)) : null);
         replaced.add(kept, Claims.NONE);
         newlyReplaced.add(kept);
         return endNow(held, cause, actual);
@@ -432,6 +443,12 @@ final class LeaseManager {
 
     /** Returns {@link Outcome.Unknown} if the ID has no decision. */
     Outcome cancel(Entry.Cancel cancel) {
+        boolean wasHeld = leases.find(cancel.id()) != null;
+        Outcome outcome = cancelLease(cancel);
+        return wasHeld || reports ? outcome : lookUp(cancel.id());
+    }
+
+    private Outcome cancelLease(Entry.Cancel cancel) {
         if (isAnotherCallers(cancel.id(), cancel.holder())) {
             return endForAnother(cancel.id(), Lease.State.CANCELLED, null);
         }
@@ -486,7 +503,15 @@ final class LeaseManager {
             return UNREPORTED;
         }
         Decided decided = decided(held);
-        return new Outcome.Found(decided.query(), new QueryRecord(decided.decision(), leases.view(held)), first);
+        Lease lease = isUnreserved(decided) ? leases.view(held).asUnreserved() : leases.view(held);
+        return new Outcome.Found(decided.query(), new QueryRecord(decided.decision(), lease), first);
+    }
+
+    /** A query that can slow has said that its holder asks for speeds, and so has one that is preemptible by its own word. */
+    private boolean isUnreserved(Decided admitted) {
+        return ((Decision.Admission) admitted.decision()).placement().rigid()
+                && !requireNonNull(admitted.query()).preemptible()
+                && accounts.estate().has(Capability.UNRESERVED_LEASES);
     }
 
     private static Outcome found(Decided settled) {

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,12 +45,15 @@ public final class AdminHandler {
     private static final Answer OUTDATED_FENCE = new Answer.Invalid(
             FenceBasis.PARAMETER,
             "is over a minute old or from another leader, or the cell has been heard since. Read it again.");
+    private static final long LONGEST_HOLD = 15 * Timeline.SECOND;
 
     private final LeaderContext context;
     private final ResourceStates states;
     private final Peers peers;
     private final IntSupplier undecided;
     private final IntSupplier inLine;
+    private long heldVersion;
+    private long heldSince;
 
     public AdminHandler(LeaderContext context, IntSupplier undecided, IntSupplier inLine) {
         this.context = context;
@@ -64,6 +68,7 @@ public final class AdminHandler {
         parts.serve(
                 Request.Assign.class,
                 (assign, reply) -> assign(assign.cell(), assign.assignment(), assign.baseVersion(), reply));
+        parts.serve(Request.HoldBack.class, this::holdBack);
         parts.serve(Request.Fence.class, (fence, reply) -> fence(fence.cell(), fence.seen(), reply));
         parts.serve(Request.Report.class, (report, reply) -> report(reply));
         parts.serve(Request.RaiseFeatureLevel.class, this::raiseFeatureLevel);
@@ -72,6 +77,7 @@ public final class AdminHandler {
             if (!rollbacks.awaited() && !rollbacks.wentBack()) {
                 raiseOldData();
                 renumberAfterOverride();
+                endAbandonedHold();
             }
             if (context.outbox().isReplaced() && !peers.isFenced(states.cell())) {
                 context.proposals().add(peers.fence(states.cell()), outcome -> {});
@@ -88,7 +94,6 @@ public final class AdminHandler {
     }
 
     private void amend(Topology topology, long baseVersion, Consumer<Answer> reply) {
-        ClusterConfig clusterConfig = states.estate().charter();
         ClusterConfig next;
         try {
             next = amendment().edit(topology);
@@ -100,8 +105,36 @@ public final class AdminHandler {
             reply.accept(whyNotAmending());
             return;
         }
-        Entry entry = baseVersion == clusterConfig.version() ? new Entry.Amend(next) : new Entry.Barrier();
-        context.proposals().add(entry, reply, outcome -> amended(next.topology(), baseVersion));
+        change(next, baseVersion, reply, () -> amended(next.topology(), baseVersion));
+    }
+
+    /** Logs the next version only if the request was built on the one in force. */
+    private void change(ClusterConfig next, long baseVersion, Consumer<Answer> reply, Supplier<Answer> result) {
+        Entry entry = baseVersion == states.estate().charter().version() ? new Entry.Amend(next) : new Entry.Barrier();
+        context.proposals().add(entry, reply, outcome -> result.get());
+    }
+
+    private Answer syncedIfInForce(ClusterConfig next, long baseVersion) {
+        return states.estate().charter().equals(next) ? synced() : stale(baseVersion);
+    }
+
+    private void holdBack(Request.HoldBack hold, Consumer<Answer> reply) {
+        if (mayAmend()) {
+            ClusterConfig next = amendment().holdBack(hold.tenants());
+            change(next, hold.baseVersion(), reply, () -> syncedIfInForce(next, hold.baseVersion()));
+        } else {
+            reply.accept(whyNotAmending());
+        }
+    }
+
+    /** The node that asked for the hold may have died before it made its edit. */
+    private void endAbandonedHold() {
+        if (states.estate().charter().owners().joining().isEmpty() || states.version() != heldVersion) {
+            heldVersion = states.version();
+            heldSince = context.time().now();
+        } else if (context.time().now() - heldSince > LONGEST_HOLD && !isChanging()) {
+            holdBack(new Request.HoldBack(List.of(), heldVersion), answer -> {});
+        }
     }
 
     /** A repeat finds nothing to change, and a late one undoes no later change. */
@@ -126,12 +159,7 @@ public final class AdminHandler {
         } else if (!mayAmend()) {
             reply.accept(whyNotAmending());
         } else {
-            Entry entry = baseVersion == config.version() ? new Entry.Amend(next) : new Entry.Barrier();
-            context.proposals()
-                    .add(
-                            entry,
-                            reply,
-                            outcome -> states.estate().charter().equals(next) ? synced() : stale(baseVersion));
+            change(next, baseVersion, reply, () -> syncedIfInForce(next, baseVersion));
         }
     }
 
