@@ -21,7 +21,7 @@ Replicas of 0.6.0 leave no notes. An archive with none is restored as before bel
 
 ## What a restore saw
 
-It notes the term of the archive's last upload, and is called off if a later term appears. "The archive has grown" lost: a cell that is only cut off goes on uploading, and must remain restorable.
+Each new leader notes its term in the archive, and the restore is called off if a later term appears. A first version went by the terms of uploads alone, and missed an idle cell, which uploads nothing. "The archive has grown" lost: a cell that is only cut off goes on uploading, and must remain restorable.
 A refusal lifts every mark, and so does a signal during the wait. A failure with an unknown outcome keeps them, since lifting would cost another day.
 
 ## What a fence saw

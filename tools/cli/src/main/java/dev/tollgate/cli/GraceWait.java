@@ -6,6 +6,7 @@ import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.objects.ObjectStore;
 import dev.tollgate.replica.archive.GraceNotes;
+import dev.tollgate.replica.archive.RestoreNotes;
 import dev.tollgate.replica.store.CellArchive;
 import dev.tollgate.transport.Monotonic;
 import java.io.IOException;
@@ -27,9 +28,11 @@ final class GraceWait {
     private record Bound(CellArchive archive, GraceNotes notes, int graceS) {}
 
     private final List<Bound> generations = new ArrayList<>();
+    private final RestoreNotes restoreNotes;
 
     /** For the generations that are about to be fenced. It passes over those that no grace binds. */
     GraceWait(ObjectStore store, List<CellArchive> archives) throws IOException {
+        restoreNotes = new RestoreNotes(store);
         for (CellArchive archive : archives) {
             GraceNotes notes = new GraceNotes(store, archive.prefix());
             GraceNotes.Binding binding = notes.binding();
@@ -88,7 +91,7 @@ final class GraceWait {
     void await(BooleanSupplier oneAnswers, Consumer<String> warning) throws IOException, InterruptedException {
         List<Start> starts = new ArrayList<>();
         for (Bound one : generations) {
-            starts.add(new Start(one, one.archive.lastTerm(), one.notes.withhold()));
+            starts.add(new Start(one, restoreNotes.lastTerm(one.archive), one.notes.withhold()));
         }
         long seconds = seconds();
         long endMs = Fences.runOutAtMs(Monotonic.millis(), seconds);
@@ -97,7 +100,7 @@ final class GraceWait {
             long leftMs = endMs - Monotonic.millis();
             try {
                 for (Start start : starts) {
-                    start.requireNoNewLeader();
+                    start.requireNoNewLeader(restoreNotes);
                 }
                 if (leftMs <= 0) {
                     for (Start start : starts) {
@@ -119,8 +122,8 @@ final class GraceWait {
 
     /** What the wait found at its start. A leader that is only cut off may go on uploading, but in the same term. */
     private record Start(Bound generation, long term, String mark) {
-        void requireNoNewLeader() throws IOException {
-            if (generation.archive.lastTerm() > term) {
+        void requireNoNewLeader(RestoreNotes notes) throws IOException {
+            if (notes.lastTerm(generation.archive) > term) {
                 throw new InvalidInputException(
                         "",
                         "The replicas of " + generation.archive.owner().cell() + " still answer each other: they have"

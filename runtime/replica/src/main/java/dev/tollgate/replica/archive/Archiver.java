@@ -293,6 +293,7 @@ public final class Archiver implements AutoCloseable {
             throw new IOException(CellArchive.IGNORES_CONDITIONS);
         }
         notes.save(archive, applied);
+        notes.noteLeader(archive, term);
         GraceNotes graceNotes = new GraceNotes(store, archive.prefix());
         int inForceS = graceNotes.propose(graceS);
         if (inForceS != graceS) {

@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
  * <pre>
  * GENERATION/BRANCH/configs/VERSION-FENCES.json   the cluster's configuration, of which no cell may be left to give a copy
  * GENERATION/BRANCH/dates/REVISION.json          its outages and the corrections of its events' dates, which no event holds
+ * GENERATION/leaders/TERM                         written by each new leader, which in an idle cell has no events to upload
  * GENERATION/closed                               written by a restore. The old generation fences itself on seeing it.
  * GENERATION/kept.json                            how much of the history the first restore kept
  * GENERATION/heirs/CELL                           written by a restore before it adds that cell
@@ -35,6 +36,7 @@ import java.util.stream.IntStream;
 public final class RestoreNotes {
     private static final String CLOSED = "closed";
     private static final String KEPT = "kept.json";
+    private static final String LEADERS = "leaders/";
     private static final String HEIRS = "heirs/";
 
     private final ObjectStore store;
@@ -69,6 +71,20 @@ public final class RestoreNotes {
         if (revision > 0) {
             saveOnce(archive, dates(archive) + String.format(Locale.ROOT, "%016d.json", revision), () -> chronology);
         }
+    }
+
+    void noteLeader(CellArchive archive, long term) throws IOException {
+        saveOnce(archive, archive.prefix() + LEADERS + term, () -> term);
+    }
+
+    /** Of the last leader that has reached the archive, or zero. One of 0.6.0 shows only by its uploads. */
+    public long lastTerm(CellArchive archive) throws IOException {
+        String folder = archive.prefix() + LEADERS;
+        return store.listAll(folder).stream()
+                .map(note -> note.key().substring(folder.length()))
+                .filter(name -> name.matches("\\d{1,18}"))
+                .mapToLong(Long::parseLong)
+                .reduce(archive.lastTerm(), Math::max);
     }
 
     public void close(CellArchive archive) throws IOException {
