@@ -106,7 +106,16 @@ spec:
             - {name: tmp, mountPath: /tmp}
       volumes:
         - {name: kubeconfig, configMap: {name: tollgate-controller-kubeconfig}}
-        - {name: tollgate, secret: {secretName: tollgate-controller}}
+        - name: tollgate
+          projected:
+            sources:
+              - secret:
+                  name: tollgate-controller
+                  items: [{key: token, path: token}]
+              # ./trust and ./render print it. Without revoked.json, the token would be sent to a revoked node.
+              - configMap:
+                  name: tollgate-trust
+                  items: [{key: authority.pem, path: authority.pem}, {key: revoked.json, path: revoked.json}]
         - {name: tmp, emptyDir: {}}
 ---
 apiVersion: policy/v1

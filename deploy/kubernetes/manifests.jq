@@ -1,4 +1,4 @@
-# Makes the manifests. ./render gives it $image, the URL of the $archive or null, and two inputs: the kit's deployment.json, and each host's files in base64.
+# Makes the manifests. ./render gives it $image, the URL of the $archive or null, and three inputs: the kit's deployment.json, each host's files in base64, and what ./trust prints.
 
 def refuse(why): "render: \(why)\n" | halt_error(2);
 def repeated: group_by(.) | map(select(length > 1)[0]);
@@ -136,12 +136,12 @@ def budgets:
   (map(select(.role == "agent")) | group_by(.site)[]
     | budget("site-\(.site | dns_label)-agents"; site_agents; "AlwaysAllow"));
 
-input | input as $files | .data_dir as $data_dir | (.exposure.folders // []) as $folders
+input | input as $files | input as $trust | .data_dir as $data_dir | (.exposure.folders // []) as $folders
 | .exposure.spare_up_to as $spare_up_to
 | seats
 | (map(.namespace) | unique | select(length > 1)
     | refuse("the hosts are in the namespaces \(join(", ")). Use one, since a disruption budget sees no other.")),
-  ([budgets, (.[] | .site as $site | .folders = (if .role == "relay" then $folders | map(select(.site == $site)) else [] end)
+  ([budgets, $trust * {metadata: {namespace: .[0].namespace}}, (.[] | .site as $site | .folders = (if .role == "relay" then $folders | map(select(.site == $site)) else [] end)
       | .spare_up_to = (if .role == "relay" then $spare_up_to else null end)
       | secret($files), service, stateful_set($data_dir))]
     | (map("\(.kind) \(.metadata.name)") | repeated | select(length > 0)

@@ -16,9 +16,7 @@ spec:
     - name: managed
       expression: object.metadata.?labels[?'tollgate.dev/managed'].orValue('') == 'true'
     - name: admitted
-      expression: >-
-        !variables.new && !has(oldObject.metadata.deletionTimestamp)
-        && 'tollgate.dev/lease' in oldObject.metadata.?finalizers.orValue([])
+      expression: "!variables.new && 'tollgate.dev/lease' in oldObject.metadata.?finalizers.orValue([])"
   validations:
     - expression: "!variables.new || (object.spec.suspend && variables.managed)"
       message: 'A Job in this namespace needs spec.suspend: true and the label tollgate.dev/managed: "true".'
@@ -74,12 +72,57 @@ spec:
         oldObject.metadata.?labels.orValue({}).all(key,
           object.metadata.?labels[?key] == oldObject.metadata.?labels[?key])
       message: The pods of an admitted Job keep their labels, by which they are found and stopped.
+    # An orphan would have no deadline. The garbage collector tries again, and succeeds once the pod has been deleted.
+    - expression: >-
+        has(oldObject.metadata.deletionTimestamp) || oldObject.?status.?phase.orValue('') in ['Succeeded', 'Failed']
+        || oldObject.metadata.?ownerReferences.orValue([]).all(owner,
+          object.metadata.?ownerReferences.orValue([]).exists(kept, kept.uid == owner.uid))
+      message: The pods of an admitted Job keep their owner until they are stopped.
 ---
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicyBinding
 metadata: {name: tollgate-pods}
 spec:
   policyName: tollgate-pods
+  validationActions: [Deny]
+  matchResources:
+    namespaceSelector:
+      matchLabels: {tollgate.dev/enforce: "true"}
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: tollgate-deletions}
+spec:
+  failurePolicy: Fail
+  matchConstraints:
+    objectSelector:
+      matchExpressions:
+        - {key: tollgate.dev/job-uid, operator: Exists}
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods], operations: [DELETE]}
+  matchConditions:
+    - name: runs
+      expression: >-
+        oldObject.spec.?nodeName.orValue('') != '' && !(oldObject.?status.?phase.orValue('') in ['Succeeded', 'Failed'])
+  variables:
+    - name: own
+      expression: oldObject.spec.?terminationGracePeriodSeconds.orValue(30)
+    - name: asked
+      expression: "has(request.options.gracePeriodSeconds) ? int(request.options.gracePeriodSeconds) : variables.own"
+  validations:
+    - expression: variables.asked <= variables.own || variables.asked <= 1
+      message: A pod of an admitted Job gets no longer to stop than its terminationGracePeriodSeconds, which its lease allows for.
+    # Whoever may report that a pod has ended, as kubelets and administrators may, can also remove it.
+    - expression: >-
+        variables.asked != 0 || variables.own == 0
+        || authorizer.group('').resource('pods').subresource('status').namespace(request.namespace).check('patch').allowed()
+      message: A forced deletion would free the pod's room while it still runs. Use --grace-period=1.
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: tollgate-deletions}
+spec:
+  policyName: tollgate-deletions
   validationActions: [Deny]
   matchResources:
     namespaceSelector:

@@ -7,10 +7,10 @@ import { after, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { StatefulSet } from "kubernetes-models/apps/v1";
 import { PodDisruptionBudget } from "kubernetes-models/policy/v1";
-import { Secret, Service } from "kubernetes-models/v1";
+import { ConfigMap, Secret, Service } from "kubernetes-models/v1";
 
 const HOME = fileURLToPath(new URL("../..", import.meta.url));
-const KINDS = { PodDisruptionBudget, Secret, Service, StatefulSet };
+const KINDS = { ConfigMap, PodDisruptionBudget, Secret, Service, StatefulSet };
 const SITES = { fra: "eu", ams: "eu", lon: "eu", iad: "US_East", ord: "US_East" };
 const FOLDERS = [
   { name: "lake", site: "fra", path: "/data/lake/" },
@@ -264,6 +264,15 @@ test("a Secret that Kubernetes would not take is refused", () => {
   const again = () =>
     execFileSync(join(HOME, "deploy/kubernetes/render"), ["large", "i"], { cwd: work, stdio: "pipe" });
   assert.throws(again, /Kubernetes takes 1 MiB/);
+});
+
+test("the controller is given the kit's revocations, from before the first", () => {
+  const trust = () => ofKind(render("revoking", 8), "ConfigMap")[0].data;
+  assert.deepEqual(JSON.parse(trust()["revoked.json"]), { sha256: [] });
+  rmSync(join(work, "revoking/driver.key"));
+  const files = trust();
+  assert.equal(JSON.parse(files["revoked.json"]).sha256.length, 1);
+  assert.equal(files["authority.pem"], readFileSync(join(work, "revoking/authority.pem"), "utf8"));
 });
 
 test("hosts that Kubernetes cannot serve are refused", () => {

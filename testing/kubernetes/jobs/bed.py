@@ -11,7 +11,7 @@ from typing import Any, TypeVar
 from urllib.parse import quote
 
 from checker import Expected, Lease, Record, Run, leases_of
-from control_plane import ControlPlane
+from control_plane import QPS, ControlPlane
 from deployment import Deployment
 from kubelets import Kubelets
 from rig.api import Json, http, mesh
@@ -89,6 +89,7 @@ class Copy:
             metrics=f"127.0.0.1:{self.port}",
             relay="fra=https://fra-relay.example:7400",
             outage=str(bed.outage_s),
+            **({"kube-api-qps": str(bed.qps)} if bed.qps else {}),
         )
         return bed.spawn(self.name, TOLLGATE, *arguments, *self.options)
 
@@ -116,6 +117,7 @@ class Bed(Kit):
         super().__init__()
         self.plane = ControlPlane(self, programs)
         self.outage_s = OUTAGE_S
+        self.qps: int | None = QPS
         self.expected: dict[str, Expected] = {}
         self.cancelled_by_hand: set[str] = set()
         self.ended_in_silence: set[str] = set()
@@ -132,6 +134,8 @@ class Bed(Kit):
         first = self.configure(topology, hosts, *options)
         grants = ("--name=jobs", "--grant=queries", "--tenant=*")
         self.save("jobs.token", self.tollgate("token", "--file", self.kit / "tokens.json", *grants).stdout)
+        grants = ("--name=etl", "--grant=queries", "--tenant=etl")
+        self.tenants_token = self.tollgate("token", "--file", self.kit / "tokens.json", *grants).stdout.strip()
         self.take_steps(first)
         self.take_steps(self.configure(topology, hosts, *options))
         self.plane.start()
@@ -152,14 +156,26 @@ class Bed(Kit):
         files = [f"--filename={ROOT}/deploy/kubernetes/{name}.yaml" for name in ("controller", "policy")]
         applied = plane.kubectl("apply", "--warnings-as-errors", *files)
         need(applied.returncode == 0, f"the manifests to be applied: {applied.stderr}")
-        files = [f"--from-file=token={self.folder}/jobs.token", f"--from-file={self.kit}/authority.pem"]
-        made = plane.kubectl("create", "secret", "generic", "tollgate-controller", "--namespace=tollgate", *files)
+        token = f"--from-file=token={self.folder}/jobs.token"
+        made = plane.kubectl("create", "secret", "generic", "tollgate-controller", "--namespace=tollgate", token)
         need(made.returncode == 0, f"the Secret: {made.stderr}")
+        self.apply_trust()
         self.deployment = Deployment(plane, self.folder / "pod")
         room = {"cpu": "1000", "memory": "10000G", "nvidia.com/gpu": "100", "pods": "1000"}
         for site, number in itertools.product(CELLS, (1, 2)):
             metadata = {"name": f"{site}-{number}", "labels": {"tollgate.dev/site": site}}
             plane.sure("POST", "/api/v1/nodes", {"metadata": metadata, "status": {"capacity": room}})
+
+    def apply_trust(self) -> None:
+        trust = subprocess.check_output([ROOT / "deploy/kubernetes/trust", self.kit], text=True)
+        applied = self.plane.kubectl("apply", "--server-side", "--filename", self.save("trust.json", trust))
+        need(applied.returncode == 0, f"the ConfigMap: {applied.stderr}")
+
+    def restart_copies(self) -> None:
+        for process in [copy.process for copy in self.copies]:
+            process.kill()
+            process.wait()
+        self.leading_copy()
 
     def add_namespace(self, name: str, enforced: bool = True) -> None:
         labels = {"tollgate.dev/enforce": "true"} if enforced else {}

@@ -396,19 +396,6 @@ def a_job_fails_at_its_tenants_max_run(bed: Bed) -> None:
     assert expect(lambda: bed.conditions(beyond).get("Failed"), "failure") == "DeadlineExceeded"
 
 
-def a_stopped_work_queue_is_told_that_it_is_over(bed: Bed) -> None:
-    job = manifest("queue", run_s=FOREVER)
-    job["spec"]["parallelism"] = 2
-    job = bed.create(job, 1, 2)
-    last = bed.started(job, 2)
-    bed.kubelets.finish(bed.started(job))
-    expect(lambda: bed.plane.sure("GET", path_of(job))["status"].get("succeeded"), "count of the success")
-    bed.cancelled_by_hand.add(last.query)
-    bed.post(last.query, "cancel")
-    bed.told(job, "Stopped", "counts it as complete")
-    bed.completes(job)
-
-
 def preemptible_work_is_taken_over(bed: Bed) -> None:
     job = bed.create(manifest("spare-too", 8, FOREVER, preemptible="true"))
     run = bed.started(job)
@@ -423,11 +410,7 @@ def a_change_of_the_outage_restarts_nothing(bed: Bed) -> None:
     run = bed.started(job)
     for outage_s in (100 * OUTAGE_S, OUTAGE_S):
         bed.outage_s = outage_s
-        killed = [copy.process for copy in bed.copies]
-        for process in killed:
-            process.kill()
-            process.wait()
-        bed.leading_copy()
+        bed.restart_copies()
         assert not until(lambda: run.outcome != "running", 5), f"it was stopped with --outage={bed.outage_s}"
     bed.kubelets.finish(run)
     bed.completes(job)
@@ -522,7 +505,6 @@ ALL = (
     a_job_that_would_be_late_is_not_started,
     a_namespace_has_its_tenants_limits,
     a_job_fails_at_its_tenants_max_run,
-    a_stopped_work_queue_is_told_that_it_is_over,
     preemptible_work_is_taken_over,
     a_change_of_the_outage_restarts_nothing,
     a_job_that_waits_in_a_lost_cell_asks_another,

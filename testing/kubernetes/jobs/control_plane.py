@@ -16,8 +16,9 @@ from rig.workspace import Workspace
 
 CONTROLLERS = "job,garbagecollector,serviceaccount,ttl-after-finished,validatingadmissionpolicy-status-controller"
 ALONE = ("--leader-elect=false", "--secure-port=0")
-# By default they make 20 and 50 calls a second, which would be all that a trial measured.
-RATE = ("--kube-api-qps=500", "--kube-api-burst=1000")
+# By default they make 20 and 50 calls a second, which would be all that a crowd measured. Some cases keep the default.
+QPS = 500
+RATE = (f"--kube-api-qps={QPS}", "--kube-api-burst=1000")
 
 
 class ControlPlane:
@@ -60,8 +61,8 @@ class ControlPlane:
         self.start_manager()
         self.spawn("kube-scheduler", f"--kubeconfig={self.kubeconfig}", *ALONE, *RATE)
 
-    def start_manager(self) -> None:
-        options = (f"--kubeconfig={self.kubeconfig}", f"--controllers={CONTROLLERS}", *ALONE, *RATE)
+    def start_manager(self, rate: tuple[str, ...] = RATE) -> None:
+        options = (f"--kubeconfig={self.kubeconfig}", f"--controllers={CONTROLLERS}", *ALONE, *rate)
         self.manager = self.spawn("kube-controller-manager", *options)
 
     def start_api_server(self) -> None:

@@ -13,6 +13,7 @@ from pathlib import Path
 import backlog
 import cases
 import crowd
+import stops
 from bed import Bed
 from checker import grouped, missed_faults, peak, violations
 
@@ -20,8 +21,8 @@ Step = Callable[[Bed], None]
 
 
 def steps_of(names: list[str]) -> dict[str, Step]:
-    single: dict[str, Step] = {case.__name__: case for case in cases.ALL}
-    short = {case.__name__: case for case in cases.SHORT}
+    single: dict[str, Step] = {case.__name__: case for case in (*cases.ALL, *stops.ALL)}
+    short = {case.__name__: case for case in (*stops.SHORT, *cases.SHORT)}
     modes: dict[str, dict[str, Step]] = {
         "short": {"100 Jobs": partial(crowd.run, count=100, faults=crowd.SHORT), **short},
         "full": {"1,000 Jobs": partial(crowd.run, count=1000, faults=crowd.FULL), **single},

@@ -2,6 +2,7 @@ package dev.tollgate.model;
 
 import java.nio.charset.StandardCharsets;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The form of a query's ID: a key, then optionally {@code @SITE}, or {@code @SITE:N} to name cell N as its home. */
@@ -9,6 +10,9 @@ public final class QueryId {
     private static final int MAX_KEY = 200;
     /** A name, and a cell's number. */
     private static final int MAX_SITE = 63 + 5;
+
+    private static final String OF_JOB = ":k8s-";
+    private static final Pattern JOB_KEY = Pattern.compile("[^:@]*" + OF_JOB + "[0-9a-f-]{36}-\\d+-[0-9a-f]{8}(@.*)?");
 
     private QueryId() {}
 
@@ -72,6 +76,15 @@ public final class QueryId {
             }
         }
         return true;
+    }
+
+    /** How the IDs of one attempt of a Kubernetes Job begin. Eight hexadecimal digits follow. */
+    public static String prefixOfKubernetesJob(String tenant, String uid, int attempt) {
+        return tenant + OF_JOB + uid + "-" + attempt + "-";
+    }
+
+    public static boolean isOfKubernetesJob(String id) {
+        return id.contains(OF_JOB) && JOB_KEY.matcher(id).matches();
     }
 
     /** The tenant whose name and a colon begin the ID, or an empty text. */

@@ -13,6 +13,7 @@ import io.fabric8.kubernetes.client.dsl.base.PatchType;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,17 @@ final class ApiServer {
                 && Set.of(404, 409).contains(failed.getCode());
     }
 
+    /** For a write to a pod. The watch brings its change, and with it another step. */
+    static void unlessOutdated(Runnable write) {
+        try {
+            write.run();
+        } catch (KubernetesClientException fault) {
+            if (!isOutdated(fault)) {
+                throw fault;
+            }
+        }
+    }
+
     /** Whether a repeat would fail too. */
     static boolean isRefusal(KubernetesClientException fault) {
         return Set.of(400, 403, 422).contains(fault.getCode());
@@ -49,16 +61,31 @@ final class ApiServer {
                 : null;
     }
 
-    List<Pod> livePods(Job job) {
+    /** The UIDs of the namespace's Jobs that have the controller's label. */
+    Set<String> managedJobs(String namespace) {
         return client
-                .pods()
-                .inNamespace(job.getMetadata().getNamespace())
-                .withLabel(Names.JOB_UID, job.getMetadata().getUid())
+                .batch()
+                .v1()
+                .jobs()
+                .inNamespace(namespace)
+                .withLabel(Names.MANAGED, "true")
                 .list()
                 .getItems()
                 .stream()
-                .filter(Jobs::isLive)
-                .toList();
+                .map(job -> job.getMetadata().getUid())
+                .collect(Collectors.toSet());
+    }
+
+    List<Pod> livePods(Job job) {
+        return pods(job).stream().filter(Jobs::isLive).toList();
+    }
+
+    List<Pod> pods(Job job) {
+        return client.pods()
+                .inNamespace(job.getMetadata().getNamespace())
+                .withLabel(Names.JOB_UID, job.getMetadata().getUid())
+                .list()
+                .getItems();
     }
 
     /** Writes the state, and makes the Job's spec and finalizer agree with it. */
@@ -75,10 +102,10 @@ final class ApiServer {
             finalizers.add(Names.FINALIZER);
         }
         if (admission != null) {
-            boolean stopping = admission.stopping() != null;
+            boolean suspends = admission.suspends();
             ObjectNode spec = patch.putObject("spec")
-                    .put("suspend", stopping)
-                    .put("activeDeadlineSeconds", stopping ? admission.ownDeadlineS() : admission.deadlineS())
+                    .put("suspend", suspends)
+                    .put("activeDeadlineSeconds", suspends ? admission.ownDeadlineS() : admission.deadlineS())
                     // By default, a pod's replacement would run beside it while it is being deleted.
                     .put("podReplacementPolicy", "Failed");
             if (!Jobs.hasEverStarted(job) && Jobs.isSuspended(job)) {
@@ -98,12 +125,18 @@ final class ApiServer {
         client.resource(pod).patch(MERGE, patch.toString());
     }
 
-    void delete(Pod pod) {
-        client.resource(pod).delete();
+    /** Keeps the pod's ending from counting for its Job, as Kubernetes does for the pods of a Job that is suspended. */
+    void untrack(Pod pod) {
+        ObjectNode patch = patchOf(pod);
+        var finalizers = patch.withObjectProperty("metadata").putArray("finalizers");
+        pod.getFinalizers().stream()
+                .filter(name -> !name.equals(Names.TRACKING))
+                .forEach(finalizers::add);
+        client.resource(pod).patch(MERGE, patch.toString());
     }
 
-    /** Shortens the grace of a pod that is already being deleted. */
-    void hurry(Pod pod, long graceS) {
+    /** It also shortens the grace of a pod that is already being deleted. */
+    void delete(Pod pod, long graceS) {
         client.resource(pod).withGracePeriod(graceS).delete();
     }
 

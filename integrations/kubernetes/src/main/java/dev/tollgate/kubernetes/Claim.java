@@ -117,11 +117,22 @@ final class Claim {
         return sinceNs != null && System.nanoTime() - sinceNs > LONGEST_ELECTION_NS;
     }
 
+    /** Stops renewing a decided query, and leaves its lease to expire or to another claim. */
+    void abandon() {
+        synchronized (this) {
+            ended = true;
+        }
+        Reservation decided = reservation;
+        if (decided != null) {
+            decided.abandon();
+        }
+    }
+
     /**
      * Frees its room, or takes it out of the line. The future completes after the first try, and never fails. Further tries
-     * go on for {@code lease}, by when the room is free anyway.
+     * go on for {@code patience}.
      */
-    CompletableFuture<?> end(boolean completed, Duration lease) {
+    CompletableFuture<?> end(boolean completed, Duration patience) {
         String asking;
         CompletableFuture<Reservation> open;
         synchronized (this) {
@@ -135,7 +146,7 @@ final class Claim {
         if (!open.cancel(false)) {
             var unused = open.thenAccept(Reservation::abandon);
         }
-        return release(asking, completed, System.nanoTime() + lease.toNanos());
+        return release(asking, completed, System.nanoTime() + patience.toNanos());
     }
 
     private CompletableFuture<?> release(String whole, boolean completed, long untilNs) {
@@ -167,8 +178,29 @@ final class Claim {
         reservation = decided;
         failure = fault instanceof CompletionException wrapped ? wrapped.getCause() : fault;
         if (decided != null) {
-            var unused = decided.lost().thenRun(onChange);
+            var unused = decided.lost().thenRun(() -> {
+                onChange.run();
+                renewUntilEnded(decided.id());
+            });
         }
         onChange.run();
+    }
+
+    /**
+     * The client stops renewing a query that is preempted or late, but its pods use their room until they have gone. That
+     * can take as long as the API server is away, so this must not wait for the Job's steps.
+     */
+    private void renewUntilEnded(String whole) {
+        if (!isEnded()) {
+            var unused = client.renew(whole).whenComplete((record, fault) -> {
+                if (fault == null ? record.held() : Faults.mayPass(fault)) {
+                    SOON.execute(() -> renewUntilEnded(whole));
+                }
+            });
+        }
+    }
+
+    private synchronized boolean isEnded() {
+        return ended;
     }
 }

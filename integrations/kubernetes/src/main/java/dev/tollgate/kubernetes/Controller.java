@@ -32,11 +32,12 @@ public final class Controller {
     private static final long TICK_MS = 250;
     private static final long TOPOLOGY_MS = 5000;
     private static final long WAIT_REASONS_MS = 3000;
+    private static final long STRAYS_MS = 2000;
 
     private final Map<String, JobKeeper> keepers = new ConcurrentHashMap<>();
     private final Metrics metrics = new Metrics();
     private final Steps steps = new Steps(this::step, metrics);
-    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(3);
+    private final ScheduledExecutorService timer = Executors.newScheduledThreadPool(4);
     private final SharedIndexInformer<Job> jobs;
     private final SharedIndexInformer<Pod> pods;
     private final Surroundings around;
@@ -60,15 +61,19 @@ public final class Controller {
                 .withLimit(LIST_PAGE)
                 .runnableInformer(0);
         InstantSource date = InstantSource.system();
+        election = new Election(kubernetes, settings.election(), metrics);
+        ApiServer api = new ApiServer(kubernetes);
         around = new Surroundings(
                 settings,
                 tollgate,
                 new LatestTopology(tollgate),
-                new ApiServer(kubernetes),
+                api,
+                new PodStopper(api),
+                new Timetable(settings.kubeApiQps()),
+                election::isLost,
                 this::livePods,
                 new Events(kubernetes, metrics, date),
                 date);
-        election = new Election(kubernetes, settings.election(), metrics);
     }
 
     /**
@@ -101,6 +106,7 @@ public final class Controller {
         LOG.info("It leads, and has {} Jobs.", keepers.size());
         every(TICK_MS, this::wakeDue);
         every(WAIT_REASONS_MS, () -> WaitReasons.tell(around.tollgate(), keepers.values()));
+        every(STRAYS_MS, () -> Strays.stop(around, unkeptPods()));
         LOG.warn("{} has taken the lead, so this copy stops.", election.replaced.join());
     }
 
@@ -175,6 +181,12 @@ public final class Controller {
         String key = job.getMetadata().getNamespace() + "/" + job.getMetadata().getUid();
         return pods.getIndexer().byIndex(BY_JOB, key).stream()
                 .filter(Jobs::isLive)
+                .toList();
+    }
+
+    private List<Pod> unkeptPods() {
+        return pods.getStore().list().stream()
+                .filter(pod -> !keepers.containsKey(jobKey(pod)))
                 .toList();
     }
 

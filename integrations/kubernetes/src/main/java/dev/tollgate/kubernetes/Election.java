@@ -1,6 +1,7 @@
 package dev.tollgate.kubernetes;
 
 import io.fabric8.kubernetes.client.KubernetesClient;
+import io.fabric8.kubernetes.client.KubernetesClientException;
 import io.fabric8.kubernetes.client.extended.leaderelection.LeaderCallbacks;
 import io.fabric8.kubernetes.client.extended.leaderelection.LeaderElectionConfigBuilder;
 import io.fabric8.kubernetes.client.extended.leaderelection.resourcelock.LeaderElectionRecord;
@@ -50,6 +51,22 @@ final class Election {
                 .whenCompleteAsync(
                         (ended, fault) -> stand(),
                         CompletableFuture.delayedExecutor(RETRY.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    /** A copy that was paused or cut off would otherwise learn of it only at its next poll. */
+    boolean isLost() {
+        try {
+            LeaderElectionRecord record = lock().get(client);
+            if (record != null) {
+                saw(record.getHolderIdentity());
+            }
+        } catch (KubernetesClientException fault) {
+            // A missing right must not keep every Job from being stopped.
+            if (!ApiServer.isRefusal(fault)) {
+                throw fault;
+            }
+        }
+        return replaced.isDone();
     }
 
     /** An idle controller makes no other call, so it is these that show a lost API server or a missing right. */

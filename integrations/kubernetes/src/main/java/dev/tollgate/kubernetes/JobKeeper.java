@@ -41,13 +41,23 @@ import org.jspecify.annotations.Nullable;
  *   <li>A pod starts only if the Job was still RUNNING when read after that pod was seen. So the read of rule 1 finds it.
  *   <li>A pod starts only once the Job has a deadline, by which Kubernetes stops it within the lease with no help.
  * </ol>
+ *
+ * A work queue is not suspended at once, since Kubernetes could then call it complete. See {@link #suspendOrFail}.
  */
 final class JobKeeper {
     private static final Duration SOON = Duration.ofSeconds(1);
     private static final Duration AFTER_REJECTION = Duration.ofSeconds(5);
     private static final Duration AFTER_FAULT = Duration.ofSeconds(60);
     private static final Duration AFTER_REFUSAL = Duration.ofMinutes(10);
-    private static final Duration RENEW_BY_HAND = Duration.ofSeconds(5);
+
+    /** A cell counts no time while it is down, so a lease outlasts an outage of any length. */
+    private static final Duration UNTIL_ANSWERED = Duration.ofDays(365);
+
+    /** An activeDeadlineSeconds that has passed, by which Kubernetes fails the Job. */
+    private static final long AT_ONCE_S = 1;
+
+    private static final String LATE = "Its lease could not be renewed in time.";
+    private static final String TOO_SHORT = "Its lease is too short for its pods to stop in. See max_run_s.";
 
     /** A renewal gains far more. Less is rounding, or another leader's renewal. */
     private static final int LEAST_GAIN_S = 3;
@@ -77,6 +87,12 @@ final class JobKeeper {
     private @Nullable Pause pause;
     private @Nullable CompletableFuture<?> release;
     private Instant nextTry = Instant.MIN;
+
+    /** The latest deadline that the lease allowed when the Job's was last written. The timetable's may be earlier. */
+    private long allowedS;
+
+    /** The deadline for which this copy last took the lease over anew. */
+    private long doubtedForS;
 
     JobKeeper(Surroundings around, Job job, Runnable wake) {
         this.around = around;
@@ -123,6 +139,12 @@ final class JobKeeper {
     synchronized void step() {
         try {
             due = now().plus(SOON);
+            Claim held = claim;
+            Admission admission = state.admission();
+            if (held != null && admission != null && release == null) {
+                // A takeover that has failed is repeated even while the API server is away.
+                keep(admission);
+            }
             advance(known.current());
         } catch (RuntimeException fault) {
             known.doubt();
@@ -139,12 +161,13 @@ final class JobKeeper {
         if (written.isBehind(state) && !known.isGone()) {
             // Versions only grow, so somebody has edited the annotation.
             Admission held = state.admission();
-            save(job, held == null ? state : state.with(held.stoppedFor("Its " + Names.STATE + " was edited.")));
+            save(job, held == null ? state : state.with(stopped(job, held, "Its " + Names.STATE + " was edited.")));
             return;
         }
         state = written.isBehind(state) ? state : written;
         Admission admission = state.admission();
         dropClaimIfPassed(job, admission);
+        noteDeadline(job, admission);
         if (admission == null) {
             queue(job);
         } else if (admission.stopping() != null || known.isGone() || Jobs.isOver(job)) {
@@ -153,6 +176,15 @@ final class JobKeeper {
         } else {
             phase = Phase.RUNNING;
             run(job, admission);
+        }
+    }
+
+    private void noteDeadline(Job job, @Nullable Admission admission) {
+        Instant since = Jobs.runningSince(job);
+        if (admission != null && admission.deadlineS() != null && since != null) {
+            around.timetable().note(state.uid(), admission.pods(), since.getEpochSecond() + admission.deadlineS());
+        } else {
+            around.timetable().remove(state.uid());
         }
     }
 
@@ -223,6 +255,10 @@ final class JobKeeper {
                 && pause.premises().equals(premises(job))) {
             phase = pause.phase();
             due = pause.until();
+        } else if (wanted != null && timing(job).isTooShort(requireNonNullElse(maxRunS(job), Double.MAX_VALUE))) {
+            // An admission is billed, even if no pod starts.
+            phase = Phase.REFUSED;
+            teller.tell(Reason.REFUSED, TOO_SHORT);
         } else if (wanted != null) {
             phase = Phase.WAITING;
             claim = Claim.ask(around.tollgate(), state.attempt(), wanted, wake);
@@ -250,9 +286,9 @@ final class JobKeeper {
         } else if (!decided.mayRun() || asked.isOverdue(state, Jobs.ageS(job, now()))) {
             nextAttempt(job);
         } else if (cannotStart(job, maxRunS(job), decided)) {
-            fail(job, Reason.REFUSED, "Its lease is too short for its pods to stop in. See max_run_s.", AFTER_FAULT);
+            fail(job, Reason.REFUSED, TOO_SHORT, AFTER_FAULT);
         } else {
-            resume(job, decided, asked);
+            resume(job, held, decided, asked);
         }
     }
 
@@ -272,7 +308,7 @@ final class JobKeeper {
                 around.topology().version());
     }
 
-    private void resume(Job job, Reservation admitted, JobQuery asked) {
+    private void resume(Job job, Claim held, Reservation admitted, JobQuery asked) {
         String site = admitted.placement().parts().get(0).site();
         Admission admission = new Admission(
                 admitted.id(),
@@ -281,10 +317,13 @@ final class JobKeeper {
                 asked.pod(),
                 admitted.placement().rigid(),
                 around.settings().outageS(),
+                timing(job).deletionS(),
                 maxRunS(job),
                 job.getSpec().getActiveDeadlineSeconds(),
                 null,
                 null);
+        allowedS = 0;
+        doubtedForS = 0;
         try {
             save(job, state.with(admission));
         } catch (KubernetesClientException fault) {
@@ -292,7 +331,7 @@ final class JobKeeper {
                 throw fault;
             }
             // The next write may be refused too, and the lease must then be left to expire.
-            admitted.abandon();
+            held.abandon();
             fail(job, Reason.REFUSED, "Kubernetes refused to resume it. " + fault.getMessage(), AFTER_FAULT);
             return;
         }
@@ -306,27 +345,60 @@ final class JobKeeper {
         Instant since = Jobs.runningSince(job);
         double ranS = since == null ? 0 : Duration.between(since, now()).toMillis() / 1e3;
         boolean nearsLimit = timing(job).nearsLimit(admission.maxRunS(), ranS);
+        Long deadlineS = Objects.equals(admission.deadlineS(), job.getSpec().getActiveDeadlineSeconds())
+                ? admission.deadlineS()
+                : null;
+        long ownS = requireNonNullElse(admission.ownDeadlineS(), Long.MAX_VALUE);
         String why = whyToStop(job, admission, held, nearsLimit);
-        if (why != null) {
+        if (nearsLimit && deadlineS != null && ranS > deadlineS + 1 && !Jobs.isSuspended(job)) {
+            // Kubernetes is failing it, but may be slow to delete its pods.
+            deletePods(job, admission, pods);
+        } else if (why != null
+                && lease != null
+                && deadlineS != null
+                && anotherHasRenewed(job, lease, deadlineS, ranS)) {
+            doubtedForS = deadlineS;
+            held.abandon();
+            claim = null;
+            keep(admission);
+        } else if (why != null) {
             stop(job, state, admission, why);
         } else if (since != null && !held.isFresh()) {
-            Long deadlineS = admission.deadlineS();
-            if (deadlineS != null && !deadlineS.equals(job.getSpec().getActiveDeadlineSeconds())) {
-                deadlineS = null;
-            }
-            long ownS = requireNonNullElse(admission.ownDeadlineS(), Long.MAX_VALUE);
             long safeS = lease == null ? 0 : Math.min(ownS, timing(job).deadlineS(ranS, remainingS(lease)));
-            if (lease != null && (deadlineS == null || safeS - deadlineS >= (safeS == ownS ? 1 : LEAST_GAIN_S))) {
+            long leastGainS = safeS == ownS ? 1 : LEAST_GAIN_S;
+            if (lease != null && (deadlineS == null || safeS - Math.max(deadlineS, allowedS) >= leastGainS)) {
+                long bookedS = safeS == ownS ? ownS : book(job, admission, since, ranS, safeS);
+                save(job, state.with(admission.withDeadlineS(bookedS)));
+                allowedS = safeS;
+            } else if (deadlineS != null
+                    && safeS - deadlineS >= leastGainS
+                    && deadlineS - ranS <= timing(job).lastCallS()) {
                 save(job, state.with(admission.withDeadlineS(safeS)));
             } else if (deadlineS != null
                     && deadlineS != ownS
                     && !nearsLimit
+                    && safeS - deadlineS < leastGainS
                     && deadlineS - ranS <= timing(job).noticeS()) {
-                stop(job, state, admission, "Its lease could not be renewed in time.");
+                stop(job, state, admission, LATE);
             } else if (lease != null && !timing(job).isTooShort(remainingS(lease))) {
                 startPods(job, admission, lease, pods);
             }
         }
+        new JobPods(around, job, admission).limitGrace(pods, hasLostItsCores(admission));
+    }
+
+    /** This copy may have been paused or cut off. A deadline beyond its own promise shows that another has kept the lease. */
+    private boolean anotherHasRenewed(Job job, Reservation lease, long deadlineS, double ranS) {
+        return lease.record().held()
+                && !lease.preempted()
+                && deadlineS != doubtedForS
+                && deadlineS - timing(job).deadlineS(ranS, remainingS(lease)) >= LEAST_GAIN_S;
+    }
+
+    private long book(Job job, Admission admission, Instant since, double ranS, long safeS) {
+        long latestS = since.getEpochSecond() + safeS;
+        long earliestS = latestS - timing(job).mostEarlyS(safeS - ranS);
+        return around.timetable().book(state.uid(), admission.pods(), earliestS, latestS) - since.getEpochSecond();
     }
 
     private @Nullable String whyToStop(Job job, Admission admission, Claim held, boolean nearsLimit) {
@@ -349,7 +421,7 @@ final class JobKeeper {
         boolean late = admission.deadlineS() == null
                 ? cannotStart(job, admission.maxRunS(), lease)
                 : !nearsLimit && timing(job).isRunningOut(remainingS(lease));
-        return late ? "Its lease could not be renewed in time." : null;
+        return late ? LATE : null;
     }
 
     private boolean cannotStart(Job job, @Nullable Double maxRunS, Reservation lease) {
@@ -370,8 +442,7 @@ final class JobKeeper {
         if (!admission.pod().covers(largest)) {
             stop(job, state.withLeastPod(largest), admission, "Its pods are larger than its template.");
         } else if (!ready.isEmpty()) {
-            Job latest = known.read();
-            if (!known.isGone() && !Jobs.isOver(latest) && JobState.of(latest).equals(state)) {
+            if (isStillSo() && !known.isGone() && !Jobs.isOver(known.get())) {
                 pods.start(ready, lease, wake);
             } else {
                 wake.run();
@@ -379,29 +450,76 @@ final class JobKeeper {
         }
     }
 
+    /** Reads the Job again. The pods that were seen before are then known to be this attempt's. */
+    private boolean isStillSo() {
+        return JobState.of(known.read()).equals(state) || known.isGone();
+    }
+
     private void stop(Job job, JobState from, Admission admission, String why) {
-        save(job, from.with(admission.stoppedFor(why)));
-        teller.tell(Reason.STOPPED, why + " " + Jobs.fateIfSuspended(job));
+        if (!around.isReplaced().getAsBoolean()) {
+            Admission stopped = stopped(job, admission, why);
+            save(job, from.with(stopped));
+            if (stopped.suspends()) {
+                tellSuspended(why);
+            }
+        }
+    }
+
+    private static Admission stopped(Job job, Admission admission, String why) {
+        boolean couldComplete = Jobs.isWorkQueue(job) && admission.pods() > 1 && !Jobs.isSuspended(job);
+        return admission.stoppedFor(why).withDeadlineS(couldComplete ? admission.deadlineS() : null);
+    }
+
+    private void tellSuspended(@Nullable String why) {
+        teller.tell(Reason.STOPPED, why + " It is queued again once its pods have gone.");
+    }
+
+    /**
+     * If one pod of a work queue has succeeded, Kubernetes makes no more, and calls the Job complete once the others are
+     * stopped. So it must fail instead. That is known only once no running pod's success can still be counted.
+     */
+    private void suspendOrFail(Job job, Admission admission) {
+        List<Pod> pods = around.api().pods(job);
+        Job latest = known.read();
+        List<Pod> started = pods.stream()
+                .filter(pod -> Jobs.isLive(pod) && !Jobs.isGated(pod.getSpec()))
+                .toList();
+        List<Pod> tracked = started.stream().filter(Jobs::isTracked).toList();
+        boolean hasASuccess = Jobs.hasASuccess(latest)
+                || pods.stream().anyMatch(pod -> Jobs.hasSucceeded(pod) && Jobs.isTracked(pod));
+        if (known.isGone() || Jobs.isOver(latest) || !JobState.of(latest).equals(state)) {
+            wake.run();
+        } else if (hasASuccess && !started.isEmpty()) {
+            save(latest, state.with(admission.withDeadlineS(AT_ONCE_S)));
+            teller.tell(
+                    Reason.STOPPED,
+                    admission.stopping() + " It fails: it has no spec.completions and a pod has succeeded,"
+                            + " so Kubernetes would not run the others again.");
+        } else if (!tracked.isEmpty()) {
+            around.stopper().untrack(tracked);
+            wake.run();
+        } else {
+            save(latest, state.with(admission.withDeadlineS(null)));
+            tellSuspended(admission.stopping());
+        }
     }
 
     private void drain(Job job, Admission admission) {
         if (release == null) {
             Claim held = keep(admission);
-            if (!known.isGone() && !Jobs.isOver(job) && !Jobs.isSuspended(job)) {
+            boolean wantsPods = !known.isGone() && !Jobs.isOver(job) && !Jobs.isSuspended(job);
+            List<Pod> pods = around.watchedPods().apply(job);
+            if (wantsPods && admission.suspends()) {
                 save(job, state);
-            } else if (new JobPods(around, job, admission).haveGone(known.isGone() || job.isMarkedForDeletion())) {
-                release = held.end(Jobs.hasFinished(job), leaseOf(job));
+            } else if (wantsPods && !Objects.equals(job.getSpec().getActiveDeadlineSeconds(), AT_ONCE_S)) {
+                suspendOrFail(job, admission);
+            } else if (wantsPods || !pods.isEmpty()) {
+                deletePods(job, admission, pods);
+                new JobPods(around, job, admission).limitGrace(pods, hasLostItsCores(admission));
+            } else if (around.api().livePods(job).isEmpty()) {
+                release = held.end(Jobs.hasFinished(job), UNTIL_ANSWERED);
                 var unused = release.thenRun(wake);
-                if (Jobs.hasMissedDeadline(job) && !Objects.equals(admission.deadlineS(), admission.ownDeadlineS())) {
-                    long ranS = requireNonNullElse(admission.deadlineS(), 0L);
-                    teller.tell(
-                            Reason.STOPPED,
-                            timing(job).nearsLimit(admission.maxRunS(), (double) ranS)
-                                    ? "Its pods had to have gone within its tenant's max_run_s."
-                                    : "Kubernetes stopped it, since its lease was not extended in time.");
-                }
-            } else {
-                renewIfLost(held, admission);
+                tellIfDeadlineWasMissed(job, admission);
             }
         } else if (release.isDone() && known.isGone()) {
             state = state.next(job, now());
@@ -411,11 +529,29 @@ final class JobKeeper {
         }
     }
 
-    /** The client stops renewing a preempted query, whose memory and GPUs are in use until its pods have gone. */
-    private void renewIfLost(Claim held, Admission admission) {
-        Reservation lease = held.reservation();
-        if (lease != null && !lease.mayRun() && lease.record().held() && mayTryAgain(RENEW_BY_HAND)) {
-            var unused = around.tollgate().renew(admission.id());
+    private void deletePods(Job job, Admission admission, List<Pod> pods) {
+        List<Pod> undeleted = JobPods.undeleted(pods);
+        if (!undeleted.isEmpty() && isStillSo()) {
+            new JobPods(around, job, admission).delete(undeleted, hasLostItsCores(admission));
+        }
+    }
+
+    private boolean hasLostItsCores(Admission admission) {
+        Claim held = claim;
+        Reservation lease = held == null ? null : held.reservation();
+        return admission.preemptible() && (admission.stopping() != null || (lease != null && !lease.mayRun()));
+    }
+
+    private void tellIfDeadlineWasMissed(Job job, Admission admission) {
+        if (Jobs.hasMissedDeadline(job)
+                && admission.stopping() == null
+                && !Objects.equals(admission.deadlineS(), admission.ownDeadlineS())) {
+            long ranS = requireNonNullElse(admission.deadlineS(), 0L);
+            teller.tell(
+                    Reason.STOPPED,
+                    timing(job).nearsLimit(admission.maxRunS(), (double) ranS)
+                            ? "Its pods had to have gone within its tenant's max_run_s."
+                            : "Kubernetes stopped it, since its lease was not extended in time.");
         }
     }
 
@@ -449,7 +585,9 @@ final class JobKeeper {
 
     private Timing timing(Job job) {
         Admission admission = state.admission();
-        return new Timing(admission == null ? around.settings().outageS() : admission.outageS(), Jobs.graceS(job));
+        return admission == null
+                ? Timing.of(job, around.settings())
+                : new Timing(admission.outageS(), Jobs.graceS(job), requireNonNullElse(admission.deletionS(), 0L));
     }
 
     private Duration leaseOf(Job job) {

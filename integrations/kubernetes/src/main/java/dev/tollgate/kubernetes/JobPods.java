@@ -1,13 +1,10 @@
 package dev.tollgate.kubernetes;
 
-import static java.util.Objects.requireNonNullElse;
-
 import dev.tollgate.client.Reservation;
 import dev.tollgate.formats.Json;
 import dev.tollgate.kubernetes.JobState.Admission;
 import io.fabric8.kubernetes.api.model.Pod;
 import io.fabric8.kubernetes.api.model.batch.v1.Job;
-import io.fabric8.kubernetes.client.KubernetesClientException;
 import java.net.URI;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -21,6 +18,9 @@ record JobPods(Surroundings around, Job job, Admission admission) {
 
     /** Their cores are already another's. A grace of 0 would remove a pod before its kubelet had stopped it. */
     private static final long PREEMPTED_GRACE_S = 2;
+
+    private static final Comparator<Pod> BY_NAME =
+            Comparator.comparing(pod -> pod.getMetadata().getName());
 
     static PodSize largest(List<Pod> pods) {
         return pods.stream().map(pod -> PodSize.of(pod.getSpec())).reduce(PodSize.NONE, PodSize::max);
@@ -47,7 +47,7 @@ record JobPods(Surroundings around, Job job, Admission admission) {
         }
         for (Pod pod : ready) {
             if (lease.mayRun()) {
-                unlessChanged(() -> around.api().start(pod, site, annotations));
+                ApiServer.unlessOutdated(() -> around.api().start(pod, site, annotations));
             }
         }
         if (ready.size() == MOST_IN_A_STEP) {
@@ -55,20 +55,27 @@ record JobPods(Surroundings around, Job job, Admission admission) {
         }
     }
 
-    /** Kubernetes deletes the pods of a Job that is suspended or has failed, but no orphans, nor those of a deleted Job that a finalizer keeps. */
-    boolean haveGone(boolean jobIsDeleted) {
-        List<Pod> live = around.watchedPods().apply(job);
-        for (Pod pod : live) {
-            if (!pod.isMarkedForDeletion()) {
-                if (jobIsDeleted || !pod.hasOwnerReferenceFor(job)) {
-                    unlessChanged(() -> around.api().delete(pod));
-                }
-            } else if (admission.preemptible()
-                    && requireNonNullElse(pod.getMetadata().getDeletionGracePeriodSeconds(), 0L) > PREEMPTED_GRACE_S) {
-                unlessChanged(() -> around.api().hurry(pod, PREEMPTED_GRACE_S));
-            }
-        }
-        return live.isEmpty() && around.api().livePods(job).isEmpty();
+    /** Those that nobody has deleted yet. */
+    static List<Pod> undeleted(List<Pod> live) {
+        return live.stream().filter(pod -> !pod.isMarkedForDeletion()).toList();
+    }
+
+    void limitGrace(List<Pod> live, boolean hasLostItsCores) {
+        around.stopper().limitGrace(live, graceS(hasLostItsCores));
+    }
+
+    /** The Job must have been read after these pods were seen, or they could be its next attempt's. */
+    void delete(List<Pod> undeleted, boolean hasLostItsCores) {
+        // Until Kubernetes has failed a work queue, the loss of its last pod would complete it.
+        boolean couldComplete =
+                Jobs.isWorkQueue(job) && admission.pods() > 1 && !Jobs.isSuspended(job) && !Jobs.isOver(job);
+        List<Pod> doomed =
+                undeleted.stream().sorted(BY_NAME).skip(couldComplete ? 1 : 0).toList();
+        around.stopper().delete(doomed, graceS(hasLostItsCores), Jobs.isOver(job));
+    }
+
+    private long graceS(boolean hasLostItsCores) {
+        return hasLostItsCores ? Math.min(PREEMPTED_GRACE_S, Jobs.graceS(job)) : Jobs.graceS(job);
     }
 
     private List<Pod> fitting(List<Pod> live) {
@@ -76,19 +83,8 @@ record JobPods(Surroundings around, Job job, Admission admission) {
         return live.stream()
                 .filter(pod -> Jobs.isGated(pod.getSpec()) && !pod.isMarkedForDeletion())
                 .filter(pod -> pod.hasOwnerReferenceFor(job))
-                .sorted(Comparator.comparing(pod -> pod.getMetadata().getName()))
+                .sorted(BY_NAME)
                 .limit(Math.min(MOST_IN_A_STEP, Math.max(0, admission.pods() - started)))
                 .toList();
-    }
-
-    /** The watch brings the pod's change, and with it another step. */
-    private static void unlessChanged(Runnable write) {
-        try {
-            write.run();
-        } catch (KubernetesClientException fault) {
-            if (!ApiServer.isOutdated(fault)) {
-                throw fault;
-            }
-        }
     }
 }

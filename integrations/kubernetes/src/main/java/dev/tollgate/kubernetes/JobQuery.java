@@ -73,7 +73,7 @@ record JobQuery(Query query, int pods, PodSize pod) {
                 .singleSite(true)
                 .canSlow(false)
                 .maxWaitS(MAX_WAIT_S)
-                .leaseS((double) new Timing(settings.outageS(), Jobs.graceS(job)).leaseS());
+                .leaseS((double) Timing.of(job, settings).leaseS());
         Query query = after(state.queuedAfterS(), built(builder));
         String digest = UUID.nameUUIDFromBytes(Json.bytes(query)).toString().substring(0, 8);
         return new JobQuery(query.withId(query.id() + digest), pods, pod);
@@ -142,10 +142,13 @@ record JobQuery(Query query, int pods, PodSize pod) {
         if (Jobs.podsAtOnce(job) < 1) {
             throw new InvalidInputException("spec.parallelism", "is 0. The Job is queued once you raise it.");
         }
-        if (Jobs.graceS(job) > Query.MAX_LEASE_S
-                || new Timing(settings.outageS(), Jobs.graceS(job)).leaseS() > Query.MAX_LEASE_S) {
+        Timing timing = Timing.of(job, settings);
+        if (timing.graceS() > Query.MAX_LEASE_S || timing.leaseS() > Query.MAX_LEASE_S) {
             throw new InvalidInputException(
-                    "spec.template.spec.terminationGracePeriodSeconds", "would need a lease of over a day. Lower it.");
+                    timing.deletionS() > timing.graceS()
+                            ? "spec.parallelism"
+                            : "spec.template.spec.terminationGracePeriodSeconds",
+                    "would need a lease of over a day. Lower it.");
         }
     }
 

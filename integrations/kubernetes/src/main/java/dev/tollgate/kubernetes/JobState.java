@@ -26,10 +26,11 @@ record JobState(
     /**
      * @param pods how many of that size may run at once
      * @param outageS the setting that its lease was sized for, which a later leader may not have
+     * @param deletionS likewise. Releases before 0.7.0 wrote none.
      * @param maxRunS its tenant's limit at its admission
      * @param ownDeadlineS the activeDeadlineSeconds that the Job's author gave
-     * @param deadlineS the one that the controller last wrote in its place
-     * @param stopping why the Job was suspended, or null while it may run
+     * @param deadlineS the one that the controller last wrote in its place. A stopping Job is suspended unless it has one.
+     * @param stopping why the Job is being stopped, or null while it may run
      */
     record Admission(
             String id,
@@ -38,16 +39,23 @@ record JobState(
             PodSize pod,
             boolean preemptible,
             int outageS,
+            @Nullable Long deletionS,
             @Nullable Double maxRunS,
             @Nullable Long ownDeadlineS,
             @Nullable Long deadlineS,
             @Nullable String stopping) {
-        Admission withDeadlineS(long other) {
-            return new Admission(id, site, pods, pod, preemptible, outageS, maxRunS, ownDeadlineS, other, stopping);
+        Admission withDeadlineS(@Nullable Long other) {
+            return new Admission(
+                    id, site, pods, pod, preemptible, outageS, deletionS, maxRunS, ownDeadlineS, other, stopping);
         }
 
         Admission stoppedFor(String why) {
-            return new Admission(id, site, pods, pod, preemptible, outageS, maxRunS, ownDeadlineS, null, why);
+            return new Admission(
+                    id, site, pods, pod, preemptible, outageS, deletionS, maxRunS, ownDeadlineS, null, why);
+        }
+
+        boolean suspends() {
+            return stopping != null && deadlineS == null;
         }
     }
 
@@ -75,7 +83,7 @@ record JobState(
     }
 
     String idPrefix(Job job) {
-        return job.getMetadata().getNamespace() + ":k8s-" + uid + "-" + attempt + "-";
+        return QueryId.prefixOfKubernetesJob(job.getMetadata().getNamespace(), uid, attempt);
     }
 
     JobState with(Admission other) {

@@ -61,7 +61,12 @@ final class Jobs {
     }
 
     static long graceS(Job job) {
-        return requireNonNullElse(template(job).getTerminationGracePeriodSeconds(), DEFAULT_GRACE_S);
+        return graceS(template(job));
+    }
+
+    /** Kubernetes accepts a negative one, and gives the pod 1 s. */
+    static long graceS(PodSpec pod) {
+        return Math.max(1, requireNonNullElse(pod.getTerminationGracePeriodSeconds(), DEFAULT_GRACE_S));
     }
 
     /** How many pods it would run at once from now on. */
@@ -71,14 +76,28 @@ final class Jobs {
         return completions == null ? parallelism : Math.min(parallelism, Math.max(1, completions - succeeded(job)));
     }
 
-    static String fateIfSuspended(Job job) {
-        return job.getSpec().getCompletions() == null && succeeded(job) > 0
-                ? "It has no spec.completions and a pod has succeeded, so Kubernetes counts it as complete."
-                : "It is queued again once its pods have gone.";
+    /** Kubernetes calls such a Job complete once one pod has succeeded and none runs, however the others ended. */
+    static boolean isWorkQueue(Job job) {
+        return job.getSpec().getCompletions() == null;
+    }
+
+    static boolean hasASuccess(Job job) {
+        var uncounted = job.getStatus() == null ? null : job.getStatus().getUncountedTerminatedPods();
+        return succeeded(job) > 0
+                || (uncounted != null && !uncounted.getSucceeded().isEmpty());
     }
 
     private static int succeeded(Job job) {
         return job.getStatus() == null ? 0 : requireNonNullElse(job.getStatus().getSucceeded(), 0);
+    }
+
+    /** Whether Kubernetes has yet to count the pod's ending. */
+    static boolean isTracked(Pod pod) {
+        return pod.hasFinalizer(Names.TRACKING);
+    }
+
+    static boolean hasSucceeded(Pod pod) {
+        return pod.getStatus() != null && "Succeeded".equals(pod.getStatus().getPhase());
     }
 
     static boolean isGated(PodSpec pod) {

@@ -21,5 +21,8 @@ final class Names {
     static final String PLACEMENT = PREFIX + "placement";
     static final String RELAY = PREFIX + "relay";
 
+    /** Kubernetes' own finalizer. It counts the ending only of a pod that has it. */
+    static final String TRACKING = "batch.kubernetes.io/job-tracking";
+
     private Names() {}
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryId;
 import io.fabric8.kubernetes.api.model.batch.v1.Job;
 import io.fabric8.kubernetes.api.model.batch.v1.JobStatusBuilder;
 import java.time.Instant;
@@ -17,7 +18,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class JobQueryTest {
-    private static final Settings SETTINGS = new Settings(List.of("fra", "ams"), Map.of(), 600, "tollgate/lease");
+    private static final Settings SETTINGS = new Settings(List.of("fra", "ams"), Map.of(), 600, 20, "tollgate/lease");
 
     private final Job job = Manifests.job();
 
@@ -34,6 +35,29 @@ class JobQueryTest {
         assertThat(query.leaseS()).isEqualTo(1043);
         assertThat(query.inputs()).extracting(Input::cores).containsExactly(6.0, 0.0);
         assertThat(query.inputs().get(0).resources()).isEqualTo(Map.of("memory_gb", 12.0, "gpus", 3.0));
+    }
+
+    @Test
+    void aWideJobsLeaseLastsUntilKubernetesHasDeletedItsPods() {
+        job.getSpec().setParallelism(400);
+        Timing timing = Timing.of(job, SETTINGS);
+
+        assertThat(query().leaseS()).isEqualTo(1103);
+        assertThat(timing.deadlineS(0, 120)).isLessThanOrEqualTo(120 - 30 - 400 / 20 - 5);
+    }
+
+    @Test
+    void aNegativeGraceCountsAsASecond() {
+        Jobs.template(job).setTerminationGracePeriodSeconds(-300L);
+
+        assertThat(Timing.of(job, SETTINGS).deadlineS(0, 25)).isEqualTo(19);
+    }
+
+    @Test
+    void itsIdIsOneThatNoTenantMayHold() {
+        job.getMetadata().setUid("0b6f3a52-7c1d-4e0a-9b55-2f1c8d7e6a40");
+
+        assertThat(QueryId.isOfKubernetesJob(query().id() + "@fra:2")).isTrue();
     }
 
     @Test

@@ -15,9 +15,17 @@ class JobStateTest {
 
     @Test
     void whatIsWrittenIsReadBack() {
-        JobState state = first.with(admission("etl:k8s-u1-1-0@fra").withDeadlineS(70));
+        JobState state = first.with(admission("etl:k8s-u1-1-0@fra").withDeadlineS(70L));
 
         assertThat(read(Json.text(state))).isEqualTo(state);
+    }
+
+    @Test
+    void anAdmissionOfAnEarlierReleaseIsRead() {
+        String text = Json.text(first.with(admission("etl:k8s-u1-1-0@fra"))).replace("\"deletion_s\":0,", "");
+
+        assertThat(text).doesNotContain("deletion_s");
+        assertThat(read(text).admission()).isNotNull();
     }
 
     @Test
@@ -61,6 +69,6 @@ class JobStateTest {
     }
 
     private static Admission admission(String id) {
-        return new Admission(id, "fra", 3, new PodSize(1, 2, 3), false, 600, null, 100L, null, null);
+        return new Admission(id, "fra", 3, new PodSize(1, 2, 3), false, 600, 0L, null, 100L, null, null);
     }
 }

@@ -105,6 +105,40 @@ class SecurityTest {
     }
 
     @Test
+    void aTenantCannotSpeakForTheHolderOfItsKubernetesJob() throws Exception {
+        String token = Tokens.add(tokens, "a", Set.of(Grant.QUERIES), "a");
+        Calls nobody = startSecured();
+        Calls tenant = nobody.with("Authorization", "Bearer " + token);
+        String id = "a:k8s-0b6f3a52-7c1d-4e0a-9b55-2f1c8d7e6a40-1-5d41402a@fra";
+        String path = "/v1/queries/" + id;
+        String named = "{\"holder\": \"kubernetes\"}";
+        assertThat(List.of(
+                        tenant.put(path, query("")),
+                        tenant.put(
+                                "/v1/queries/a:q@fra", query("").replace("60,", "60, \"replaces\": \"" + id + "\",")),
+                        tenant.post(path + "/complete", named),
+                        tenant.post(path + "/cancel", "{\"holder\": \"no name\"}"),
+                        tenant.post(path + "/resume", named),
+                        tenant.post(path + "/renew", ""),
+                        tenant.post("/v1/groups/g@fra/renew", "{\"round\": 1, \"add\": [\"" + id + "\"]}")))
+                .allMatch(refused -> refused.status() == 403);
+        assertThat(leader.requests).hasValue(0);
+
+        leader.holds = request -> true;
+        Calls controller = nobody.with("Authorization", "Bearer " + everyTenant);
+        var replies = List.of(
+                tenant.send("GET", path, ""),
+                tenant.send("POST", path + "/cancel", ""),
+                controller.send("POST", path + "/complete", named));
+        for (int i = 0; i < replies.size(); i++) {
+            leader.held.take().reply().accept(ScriptedReplica.admission(id));
+        }
+        for (var reply : replies) {
+            assertThat(reply.get().status()).isEqualTo(200);
+        }
+    }
+
+    @Test
     void aTenantsGroupsAreItsOwnAndTakeOnlyItsIds() throws Exception {
         String token = Tokens.add(tokens, "a", Set.of(Grant.QUERIES), "a");
         Calls tenant = startSecured().with("Authorization", "Bearer " + token);

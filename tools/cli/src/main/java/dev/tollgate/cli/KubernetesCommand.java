@@ -55,6 +55,12 @@ final class KubernetesCommand implements Callable<Integer> {
             description = "Seconds for which Jobs run on without the controller, the control plane or Tollgate.")
     int outageS = 600;
 
+    @Option(
+            names = "--kube-api-qps",
+            paramLabel = "N",
+            description = "The controller manager's option of that name, which limits how fast it deletes pods.")
+    int kubeApiQps = 20;
+
     @Option(names = "--election", paramLabel = "NAMESPACE/NAME", description = "The Lease that copies compete for.")
     String election = "tollgate/tollgate-controller";
 
@@ -73,7 +79,8 @@ final class KubernetesCommand implements Callable<Integer> {
                     "Its libraries are missing. Unpack tollgate-VERSION-kubernetes.tar.gz over the release archive.");
         }
         FatalErrors.exitOnAny();
-        Controller.run(new Settings(sites, relays, outageS, election), kubeconfig, cluster.options(), address());
+        Controller.run(
+                new Settings(sites, relays, outageS, kubeApiQps, election), kubeconfig, cluster.options(), address());
         return 1;
     }
 

@@ -3,6 +3,7 @@ package dev.tollgate.server.http;
 import static dev.tollgate.model.QueryId.ownerOf;
 
 import dev.tollgate.model.Query;
+import dev.tollgate.model.QueryId;
 import dev.tollgate.transport.ClientConnections;
 import dev.tollgate.transport.Tokens;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +31,23 @@ record Caller(String tenant, boolean idsHaveOwners, boolean readsHistory, String
         }
     }
 
+    /**
+     * For what only a query's holder may do. A Kubernetes Job's ID is its tenant's, whose pods read under it, but its holder
+     * is the controller. A tenant that could speak for the holder could free the room while the pods run.
+     */
+    void checkMayHold(String field, String id) {
+        checkOwns(field, id);
+        if (!actsForAll() && QueryId.isOfKubernetesJob(id)) {
+            throw new HttpRefusal(
+                    403, field, "is a Kubernetes Job's, which only the controller holds. To stop the Job, delete it.");
+        }
+    }
+
     /** The query as it is to be decided: one that names no tenant takes the owner of its ID. */
     Query claim(Query query) {
-        checkOwns(query.id());
+        checkMayHold("id", query.id());
         if (query.replaces() != null) {
-            checkOwns("replaces", query.replaces());
+            checkMayHold("replaces", query.replaces());
         }
         if (!query.tenant().equals(Query.DEFAULT_TENANT)) {
             if (!actsForAll() && !query.tenant().equals(tenant)) {

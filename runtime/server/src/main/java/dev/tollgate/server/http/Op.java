@@ -60,6 +60,9 @@ record Op(
     /** Throws a {@link HttpRefusal} if the ID is not the caller's. */
     Request request(Caller caller, Deadline deadline) {
         caller.checkOwns(id);
+        if (holder != null || op == Exchange.Op.RENEW) {
+            caller.checkMayHold("id", id);
+        }
         return switch (op) {
             case SUBMIT ->
                 new Request.Submit(

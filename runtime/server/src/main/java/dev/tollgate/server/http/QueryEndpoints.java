@@ -255,7 +255,7 @@ final class QueryEndpoints {
 
     private void resume(HttpExchange exchange) {
         String id = QueryId.check(exchange.variable());
-        exchange.caller().checkOwns(id);
+        exchange.caller().checkMayHold("id", id);
         String holder = Json.parse(exchange.body(), Resumption.class).holder();
         Deadline deadline = exchange.deadline();
         askHome(id, new Request.Resume(id, holder, deadline.remainingMs()), deadline, exchange::respond);
@@ -266,7 +266,7 @@ final class QueryEndpoints {
         Caller caller = exchange.caller();
         String name = caller.ownId(QueryId.check("group", exchange.variable()));
         GroupRound round = Json.parse(exchange.body(), GroupRound.class);
-        round.add().forEach(id -> caller.checkOwns("add", id));
+        round.add().forEach(id -> caller.checkMayHold("add", id));
         Capability.LEASE_GROUPS.requireFor("group", cluster.estate().charter().featureLevel());
         long startNanos = System.nanoTime();
         askHome(name, new Request.RenewGroup(name, round), exchange.deadline(), response -> {
