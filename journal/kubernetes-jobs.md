@@ -21,6 +21,16 @@ These were argued, and the rules were then checked with Spin and on a real contr
 | When does a Job have the finalizer? | From its admission to its release. | While it waits too. Deleting a backlog would take a write for each Job, and hang with the controller. |
 | Which client? | fabric8 7.9.0 on the JDK's HTTP client. It adds 27 jars and 16 MB, and no class that another jar has. They ship in a second archive, since even the 5 MB that it cannot do without would take the first past its limit. | Its default, which needs Vert.x 4 beside the nodes' 5. Its 8.0.0, which brings Jackson 3. |
 
+## Stopping pods in time
+
+Kubernetes' Job controller makes 20 calls a second for all Jobs together, and the trial had hidden that by raising it. 400 pods took 17 s to delete, where 5 s were allowed ([KJ1](bugs/bug-KJ1-wide-job-outlives-its-lease.md)). These options were argued, and only the chosen ones built.
+
+| question | chosen | and not |
+| --- | --- | --- |
+| Who deletes pods while a copy leads? | The controller, 32 at a time. It first takes Kubernetes' tracking finalizer off, as Kubernetes does at a suspension, or the pods would count against `backoffLimit`. | Kubernetes, which took 30 s for 200 preempted pods. |
+| What bounds a wide Job with every copy down? | Its lease and deadline allow two calls for each pod. | A pod's own deadline, which counts from a start that comes at any time, and can only be lowered. |
+| And many Jobs at once? | A timetable gives each Job's deletions seconds of their own, by bringing its deadline forward. A leader puts that back if it comes near. Any leader rebuilds it from the Jobs. | Taking all other Jobs' time off every deadline, which shortens every Job's outage and does not keep a later wide Job out of an earlier one's way. A lease that depends on the other Jobs, which two copies would not agree on. |
+
 ## The model
 
 `testing/spin/jobs` has two leaders with caches of any age, kills, and Kubernetes's own controller with an old cache. It holds over 1.7 million states. Six variants each drop one rule, and each breaks.
@@ -76,5 +86,6 @@ Every run with more than single cases, all on four cores that other trials or bu
 - With every copy down for longer than `--outage`, a running Job fails instead of being queued again. Kubernetes has no timer that suspends a Job.
 - That bound compares the controller's date with the control plane's, since a deadline counts from a date that Kubernetes wrote.
 - An admission that a killed leader never heard of is found again under the same ID. If the Job is deleted or edited first, or its cell is silent just then, that room is stranded for one lease.
+- The timetable has [only so much room](bugs/bug-NEW5060-more-pods-than-the-timetable-holds.md).
 - A failed release is repeated only by the copy that first tried it. If that one is killed too, the room is stranded for one lease.
 - No kubelet, container runtime, image or cluster DNS has been tried.

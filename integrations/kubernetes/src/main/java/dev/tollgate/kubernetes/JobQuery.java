@@ -45,7 +45,7 @@ record JobQuery(Query query, int pods, PodSize pod) {
     /** Throws an {@link InvalidInputException} that names the annotation or field of the Job. */
     static JobQuery of(Job job, JobState state, Settings settings, boolean countsMemory) {
         Map<String, String> annotations = annotationsOf(job);
-        checkSpec(job, settings);
+        checkSpec(job);
         PodSize pod = PodSize.of(Jobs.template(job)).max(requireNonNullElse(state.leastPod(), PodSize.NONE));
         if (pod.millicores() == 0) {
             throw new InvalidInputException(
@@ -61,6 +61,8 @@ record JobQuery(Query query, int pods, PodSize pod) {
             throw annotation("duration-s", "is required. Give the planned running time in seconds.");
         }
         List<Input> inputs = inputs(annotations.get("inputs"), sites, pod.millicores() / 1e3 * pods, resources);
+        Timing timing = Timing.of(job, settings);
+        checkLease(timing);
         Query.Builder builder = Query.builder(state.idPrefix(job), durationS, inputs)
                 .tenant(job.getMetadata().getNamespace())
                 .labels(Map.of(Holder.LABEL, HOLDER, "job", job.getMetadata().getName()))
@@ -73,7 +75,7 @@ record JobQuery(Query query, int pods, PodSize pod) {
                 .singleSite(true)
                 .canSlow(false)
                 .maxWaitS(MAX_WAIT_S)
-                .leaseS((double) Timing.of(job, settings).leaseS());
+                .leaseS((double) timing.leaseS());
         Query query = after(state.queuedAfterS(), built(builder));
         String digest = UUID.nameUUIDFromBytes(Json.bytes(query)).toString().substring(0, 8);
         return new JobQuery(query.withId(query.id() + digest), pods, pod);
@@ -127,7 +129,7 @@ record JobQuery(Query query, int pods, PodSize pod) {
         return own;
     }
 
-    private static void checkSpec(Job job, Settings settings) {
+    private static void checkSpec(Job job) {
         PodSpec template = Jobs.template(job);
         if (!Jobs.isSuspended(job) || (Jobs.hasEverStarted(job) && !Jobs.isGated(template))) {
             throw new InvalidInputException(
@@ -142,7 +144,9 @@ record JobQuery(Query query, int pods, PodSize pod) {
         if (Jobs.podsAtOnce(job) < 1) {
             throw new InvalidInputException("spec.parallelism", "is 0. The Job is queued once you raise it.");
         }
-        Timing timing = Timing.of(job, settings);
+    }
+
+    private static void checkLease(Timing timing) {
         if (timing.graceS() > Query.MAX_LEASE_S || timing.leaseS() > Query.MAX_LEASE_S) {
             throw new InvalidInputException(
                     timing.deletionS() > timing.graceS()

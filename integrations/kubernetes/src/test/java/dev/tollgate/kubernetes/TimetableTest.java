@@ -2,9 +2,11 @@ package dev.tollgate.kubernetes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -51,6 +53,16 @@ class TimetableTest {
         timetable.note("wide", 400, 90);
 
         assertThat(timetable.book("small", 1, 0, 100)).isEqualTo(89);
+    }
+
+    @Test
+    @KnownBug("NEW5060")
+    void noTwoJobsNeedTheSameSecond() {
+        Timetable timetable = new Timetable(RATE);
+        long earliestS = END_S - new Timing(600, 30, 0).mostEarlyS(1008);
+
+        assertThat(IntStream.range(0, 2000).mapToObj(job -> timetable.book("job" + job, 5, earliestS, END_S)))
+                .doesNotHaveDuplicates();
     }
 
     @Test
