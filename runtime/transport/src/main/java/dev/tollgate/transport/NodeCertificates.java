@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 /** Tells which node a certificate stands for: one at a host that it names, and of its own name if it bears a node's. */
 public final class NodeCertificates {
     /** The names that {@code configure} gives. */
-    public static final String NODE_NAME = ".+-(?:replica|agent|worker|relay)-[0-9]+|driver";
+    public static final String NODE_NAME = ".+-(?:replica|standby|agent|worker|relay)-[0-9]+|driver";
 
     private static final int DNS_NAME = 2;
     private static final int IP_ADDRESS = 7;

@@ -1,33 +1,22 @@
 package dev.tollgate.transport;
 
 import dev.tollgate.formats.Revocations;
-import dev.tollgate.model.InvalidInputException;
 import io.vertx.core.Vertx;
-import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.TCPSSLOptions;
 import io.vertx.core.net.TrustOptions;
-import io.vertx.core.net.impl.KeyStoreHelper;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.PrivateKey;
-import java.security.Signature;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import javax.net.ssl.X509ExtendedKeyManager;
 import javax.net.ssl.X509ExtendedTrustManager;
 
@@ -39,23 +28,18 @@ public final class Tls implements AutoCloseable {
     private static final long CHECK_DATE_MS = 500;
     private static final int HANDSHAKES_PER_CORE = 200;
 
-    private final Watched<Material> material;
+    private final TlsFiles files;
+    private final Watched<Material> watch;
     private final X509ExtendedKeyManager keyManager;
     private final CurrentTrust trustManager;
     private final OpenConnections connections = new OpenConnections(this);
     private volatile Collection<NodeConfig.Peer> dialledBack = List.of();
 
     public Tls(NodeConfig.Security security) throws IOException {
-        Path authority = Path.of(security.authority());
-        Path certificate = Path.of(security.certificate());
-        Path key = Path.of(security.key());
-        Watched<Material> watched = new Watched<>(
-                List.of(authority, authority.resolveSibling(Revocations.FILE), certificate, key),
-                () -> read(authority, certificate, key));
-        material = watched;
-        keyManager = new CurrentKey(watched::get, Integer.MAX_VALUE, Monotonic::millis);
-        trustManager = new CurrentTrust(watched::get);
-        watched.follow(changed -> connections.closeUnwelcome());
+        files = new TlsFiles(security);
+        keyManager = new CurrentKey(files::inForce, Integer.MAX_VALUE, Monotonic::millis);
+        trustManager = new CurrentTrust(files::inForce);
+        watch = new Watched<>(files.paths(), () -> files.read(connections::closeUnwelcome));
     }
 
     /** From now on, only these may call with a certificate. Until the first call, any certificate of the authorities may. */
@@ -99,7 +83,7 @@ public final class Tls implements AutoCloseable {
 
     /** Throws if an open connection must end. */
     void check(OpenConnections.Ends ends) throws CertificateException {
-        Material now = material.get();
+        Material now = files.inForce();
         // Clients read no list of revocations, so the node ends their connections as soon as it can offer them better.
         if (!ends.ours().equals(now.chain()[0])) {
             now.revoked().check(ends.ours());
@@ -122,7 +106,7 @@ public final class Tls implements AutoCloseable {
     BooleanSupplier trustIn(X509Certificate[] chain) {
         AtomicReference<Authorities> asked = new AtomicReference<>();
         return () -> {
-            Authorities now = material.get().authorities();
+            Authorities now = files.inForce().authorities();
             try {
                 if (!now.equals(asked.get())) {
                     checkChain(now, chain);
@@ -137,11 +121,11 @@ public final class Tls implements AutoCloseable {
 
     /** The version of the files that is in force. */
     Material material() {
-        return material.get();
+        return files.inForce();
     }
 
     /** Every node's certificate is also a client's, so this serves for both ends. */
-    private static void checkChain(Authorities authorities, X509Certificate[] chain) throws CertificateException {
+    static void checkChain(Authorities authorities, X509Certificate[] chain) throws CertificateException {
         authorities
                 .judgeOf(chain)
                 .checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
@@ -151,15 +135,15 @@ public final class Tls implements AutoCloseable {
     public void failOnceExpired(Vertx vertx, CompletableFuture<?> running) {
         vertx.setPeriodic(CHECK_DATE_MS, timer -> {
             try {
-                checkDate(material.get());
+                checkDate(material().chain()[0]);
             } catch (IOException expired) {
                 running.completeExceptionally(expired);
             }
         });
     }
 
-    private static void checkDate(Material material) throws IOException {
-        Instant expiry = material.chain()[0].getNotAfter().toInstant();
+    static void checkDate(X509Certificate own) throws IOException {
+        Instant expiry = own.getNotAfter().toInstant();
         if (Instant.now().isAfter(expiry)) {
             throw new IOException("This machine's date is " + Instant.now() + ", and the node's certificate expired at "
                     + expiry + ". Correct the date, or renew the certificate.");
@@ -175,12 +159,12 @@ public final class Tls implements AutoCloseable {
     }
 
     public Instant expiry() {
-        return material.get().chain()[0].getNotAfter().toInstant();
+        return files.inForce().chain()[0].getNotAfter().toInstant();
     }
 
     /** Whether the files hold a change that was refused. */
     public boolean stale() {
-        return material.stale();
+        return watch.stale();
     }
 
     /** Turns TLS on in a server's or a client's options. */
@@ -200,59 +184,11 @@ public final class Tls implements AutoCloseable {
     public void secureForClients(TCPSSLOptions options) {
         secure(options);
         int perSecond = HANDSHAKES_PER_CORE * Runtime.getRuntime().availableProcessors();
-        options.setKeyCertOptions(KeyCertOptions.wrap(new CurrentKey(material::get, perSecond, Monotonic::millis)));
+        options.setKeyCertOptions(KeyCertOptions.wrap(new CurrentKey(files::inForce, perSecond, Monotonic::millis)));
     }
 
     @Override
     public void close() {
-        material.close();
-    }
-
-    private static Material read(Path authority, Path certificate, Path key)
-            throws IOException, GeneralSecurityException {
-        Buffer authorities = contents(authority);
-        List<Buffer> keys = List.of(contents(key));
-        List<Buffer> chains = List.of(contents(certificate));
-        KeyStore trusted = parse(authority.toString(), () -> KeyStoreHelper.loadCA(Stream.of(authorities)));
-        KeyStore store = parse(certificate + " or " + key, () -> KeyStoreHelper.loadKeyCert(keys, chains));
-        String alias = store.aliases().nextElement();
-        var chain = store.getCertificateChain(alias);
-        Material material = new Material(
-                (PrivateKey) store.getKey(alias, KeyStoreHelper.DUMMY_PASSWORD.toCharArray()),
-                Arrays.copyOf(chain, chain.length, X509Certificate[].class),
-                new Authorities(trusted),
-                Revocations.read(authority.resolveSibling(Revocations.FILE)));
-        checkDate(material);
-        checkPair(material);
-        // Peers would refuse it, so a half-finished replacement must not take effect.
-        checkChain(material.authorities(), material.chain());
-        return material;
-    }
-
-    private static void checkPair(Material material) throws GeneralSecurityException {
-        Signature signature =
-                Signature.getInstance(material.key().getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
-        signature.initSign(material.key());
-        byte[] signed = signature.sign();
-        signature.initVerify(material.chain()[0].getPublicKey());
-        if (!signature.verify(signed)) {
-            throw new GeneralSecurityException("the key does not belong to the certificate");
-        }
-    }
-
-    /** The parser's own message is left out, since it may quote the key. */
-    private static KeyStore parse(String files, Callable<KeyStore> loader) {
-        try {
-            return loader.call();
-        } catch (Exception fault) {
-            throw new InvalidInputException(
-                    "security",
-                    "cannot read " + files + ". Give PEM certificates, and an RSA or EC key with no password. ("
-                            + fault.getClass().getSimpleName() + ")");
-        }
-    }
-
-    private static Buffer contents(Path file) throws IOException {
-        return Buffer.buffer(Files.readAllBytes(file));
+        watch.close();
     }
 }

@@ -22,6 +22,7 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.ExposedFolder;
+import dev.tollgate.transport.NodeCertificates;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
@@ -247,6 +248,28 @@ class KitTest {
 
         asked = Founding.DEFAULT;
         assertThat(write("a", "b", "c").changedHosts()).isEmpty();
+    }
+
+    @Test
+    void aReplacedMachinesCertificatesAreAllRevokedAStandbysToo() throws Exception {
+        asked = new Founding(null, null, Map.of(), new Resilience(null, 1, null));
+        List<Seat> seats = write("a", "b", "c").toStart();
+        assertThat(seats).allMatch(seat -> seat.name().matches(NodeCertificates.NODE_NAME));
+        Seat standby = seats.stream()
+                .filter(seat -> seat.member().standby())
+                .findFirst()
+                .orElseThrow();
+
+        sites.put(
+                standby.member().site(),
+                sites.get(standby.member().site()).stream()
+                        .map(host -> host.equals(standby.host()) ? "new.test" : host)
+                        .toList());
+        List<Seat> dropped = write("a", "b", "c").toStop();
+
+        assertThat(dropped).contains(standby);
+        assertThat(Revocations.read(out.resolve("revoked.json")).validFromBefore())
+                .containsOnlyKeys(dropped.stream().map(Seat::name).toList());
     }
 
     @Test

@@ -1,6 +1,7 @@
 package dev.tollgate.deploy;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Revocations;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -30,6 +32,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Servers and clients as relays, workers and the HTTP front secure theirs. Each node has a folder, and so its own list. */
 @Timeout(30)
@@ -69,6 +73,67 @@ class OpenConnectionsTest {
         revoked.get();
         assertThat(open(sound, port)).isNotDone();
         assertThat(kept).isNotDone();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"node.pem", "node.key", "authority.pem"})
+    void aBrokenFileHoldsBackNoRevocation(String broken) throws Exception {
+        Tls server = node("a-relay-1");
+        int port = serve(server, ClientAuth.REQUIRED);
+        CompletableFuture<?> revoked = open(client(node("b-relay-1")), port);
+        breakFile(server, "a-relay-1/" + broken);
+
+        revoke("b-relay-1", "a-relay-1");
+
+        revoked.get();
+        assertThat(open(client(node("c-relay-1")), port)).isNotDone();
+        assertThat(server.stale()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"revoked.json", "authority.pem"})
+    void aBrokenFileHoldsBackNoRenewalAndUndoesNoRevocation(String broken) throws Exception {
+        Tls server = node("a-relay-1");
+        int port = serve(server, ClientAuth.REQUIRED);
+        HttpClient caller = client(node("b-relay-1"));
+        CompletableFuture<?> revoked = open(caller, port);
+        revoke("b-relay-1", "a-relay-1");
+        revoked.get();
+        breakFile(server, "a-relay-1/" + broken);
+
+        renew(server, "a-relay-1");
+
+        assertThatThrownBy(() -> open(caller, port)).isInstanceOf(Exception.class);
+        assertThat(open(client(node("c-relay-1")), port)).isNotDone();
+    }
+
+    @Test
+    void aBrokenCertificateHoldsBackNoRemovalOfAnAuthority() throws Exception {
+        String old = authority.identity().certificate();
+        Tls caller = node("b-relay-1");
+        authority = Authority.create();
+        String both = old + authority.identity().certificate();
+        Tls server = node("a-relay-1");
+        for (String name : List.of("a-relay-1", "b-relay-1")) {
+            Files.writeString(root.resolve(name + "/authority.pem"), both);
+        }
+        while (Stream.of(server, caller).anyMatch(tls -> tls.trustManager().getAcceptedIssuers().length < 2)) {
+            Thread.sleep(20);
+        }
+        CompletableFuture<?> connection = open(client(caller), serve(server, ClientAuth.REQUIRED));
+        breakFile(server, "a-relay-1/node.pem");
+
+        Files.writeString(
+                root.resolve("a-relay-1/authority.pem"), authority.identity().certificate());
+
+        connection.get();
+    }
+
+    private void breakFile(Tls tls, String file) throws Exception {
+        Files.writeString(root.resolve(file), "cut short");
+        while (!tls.stale()) {
+            Thread.sleep(20);
+        }
     }
 
     @Test
