@@ -77,11 +77,12 @@ final class Admission {
     Admission(Application application, Caller caller) {
         this.application = application;
         this.caller = caller;
-        spending = new Spending(caller.terms().maxUsd());
+        Account account = Account.of(application.context);
+        spending = new Spending(caller.terms().maxUsd(), account);
         begun = DeltaCommits.anyWasMade();
         double withinS = caller.terms().finishWithinS();
         // What follows a commit must run, however late it is.
-        deadline = withinS > 0 && !begun ? new Deadline(withinS, System.nanoTime()) : null;
+        deadline = withinS > 0 && !begun ? new Deadline(withinS, account.startNanos) : null;
         preemptible = caller.terms().preemptible() && !begun;
     }
 

@@ -1,5 +1,6 @@
 package dev.tollgate.spark.run;
 
+import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,12 +13,17 @@ final class Spending {
     private static final double SLACK_USD = 0.01;
 
     private final @Nullable Double maxUsd;
-    private double spentUsd;
+    private final DoubleAdder spentUsd;
 
     /** The quoted bill of the stages that are yet to be admitted. */
     private double expectedUsd;
 
     Spending(@Nullable Double maxUsd) {
+        this(maxUsd, new Account());
+    }
+
+    Spending(@Nullable Double maxUsd, Account account) {
+        spentUsd = account.spentUsd;
         this.maxUsd = maxUsd;
     }
 
@@ -26,7 +32,7 @@ final class Spending {
     }
 
     double spentUsd() {
-        return spentUsd;
+        return spentUsd.sum();
     }
 
     void expect(double usd) {
@@ -34,19 +40,19 @@ final class Spending {
     }
 
     void admitted(double plannedUsd) {
-        spentUsd += plannedUsd;
+        spentUsd.add(plannedUsd);
         expectedUsd = Math.max(0, expectedUsd - plannedUsd);
     }
 
     /** What relays have added to a stage's bill. */
     void claimed(double usd) {
-        spentUsd += usd;
+        spentUsd.add(usd);
     }
 
     /** Null is no limit. */
     @Nullable
     Double leftUsdAfter(double moreUsd) {
-        return maxUsd == null ? null : Math.max(0, maxUsd - spentUsd - moreUsd);
+        return maxUsd == null ? null : Math.max(0, maxUsd - spentUsd() - moreUsd);
     }
 
     /**

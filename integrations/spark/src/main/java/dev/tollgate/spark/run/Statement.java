@@ -193,7 +193,7 @@ public final class Statement implements AutoCloseable {
         Plans.nodes(plan).forEach(Statement::makeDeferredRows);
         collected = sequel == Sequel.NOTHING ? last : null;
         expect(sequel, fragments);
-        new QueryRun(this, fragments).execute(sequel != Sequel.NOTHING);
+        new QueryRun(this, fragments).execute(sequel != Sequel.NOTHING || Account.isInner(application.context));
         if (sequel != Sequel.WRITE) {
             booking.close();
         }
