@@ -11,6 +11,7 @@ import io.delta.tables.DeltaTable;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import org.apache.commons.io.FileUtils;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.delta.catalog.DeltaCatalog;
 import org.apache.spark.sql.execution.CommandExecutionMode;
@@ -132,12 +133,35 @@ class DeltaTest {
         assertThatThrownBy(() -> destinations().check(clone)).hasMessageContaining("The clone would lack");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"CREATE TABLE backup SHALLOW CLONE", "DESCRIBE HISTORY", "DESCRIBE DETAIL"})
+    void aCommandThatReadsOnlyTheLogIsRefusedOnceTheCopyLags(String command, @TempDir Path copies) throws Exception {
+        Path primary = copies.resolve("primary");
+        Path copy = copies.resolve("copy");
+        plain.range(0, 1, 1, 1).write().format("delta").save(primary + "/t");
+        FileUtils.copyDirectory(primary.toFile(), copy.toFile());
+        var settings = LocalSpark.settings(lake)
+                .set("spark.tollgate.folder.copied.path", copy.toString())
+                .set("spark.tollgate.folder.copied.primary", primary.toString());
+        Destinations destinations =
+                new Destinations(plain, Settings.of(settings).folders());
+        String sql = command + " delta.`" + copy + "/t`";
+        destinations.check(planned(sql));
+
+        plain.range(0, 1, 1, 1).write().format("delta").mode("append").save(primary + "/t");
+
+        assertThatThrownBy(() -> destinations.check(planned(sql))).hasMessageContaining("differs from its primary");
+    }
+
     private static SparkPlan cloneOf(String folder) throws Exception {
+        return planned(
+                "CREATE TABLE delta.`" + lake + "/own/clone` SHALLOW CLONE parquet.`" + lake.resolve(folder) + "`");
+    }
+
+    private static SparkPlan planned(String sql) throws Exception {
         var state = plain.sessionState();
-        var command = state.sqlParser()
-                .parsePlan("CREATE TABLE delta.`" + lake + "/own/clone` SHALLOW CLONE parquet.`" + lake.resolve(folder)
-                        + "`");
-        return state.executePlan(command, CommandExecutionMode.SKIP()).executedPlan();
+        return state.executePlan(state.sqlParser().parsePlan(sql), CommandExecutionMode.SKIP())
+                .executedPlan();
     }
 
     private static Destinations destinations() {

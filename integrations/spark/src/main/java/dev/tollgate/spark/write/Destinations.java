@@ -63,6 +63,7 @@ public record Destinations(SparkSession session, Folders folders) {
         changes.described(command).forEach(this::checkDescribed);
         changes.converted(command).forEach(this::checkConverted);
         folders.checkVisible(changes.searched(command).map(path -> Plans.qualified(path, conf())), conf());
+        folders.checkVisible(DeltaSources.logsOf(command), conf());
         ParquetClone.of(command).ifPresent(clone -> checkCloned(clone, changes));
         if (command instanceof CreateTableAsSelectExec || command instanceof ReplaceTableAsSelectExec) {
             throw changesFirst(command.nodeName());
