@@ -1,6 +1,7 @@
 package dev.tollgate.spark;
 
 import dev.tollgate.spark.iceberg.CheckedCatalog;
+import dev.tollgate.spark.iceberg.EarlyChecks;
 import dev.tollgate.spark.iceberg.IcebergScan;
 import dev.tollgate.spark.plan.AllowList;
 import dev.tollgate.spark.plan.Plans;
@@ -28,6 +29,8 @@ import org.apache.spark.sql.execution.command.DataWritingCommandExec;
 import org.apache.spark.sql.execution.command.ExecutedCommandExec;
 import org.apache.spark.sql.execution.command.v2.SetVariableExec;
 import org.apache.spark.sql.execution.datasources.v2.BatchScanExec;
+import org.apache.spark.sql.execution.datasources.v2.DescribeColumnExec;
+import org.apache.spark.sql.execution.datasources.v2.DescribeTableExec;
 import org.apache.spark.sql.execution.datasources.v2.V2CommandExec;
 
 /** Puts all of a plan that reads or computes rows inside a {@link PlacedExec}. */
@@ -74,6 +77,9 @@ final class PlanRule extends Rule<SparkPlan> {
             CheckedCatalog.checkCommand(command);
             return command;
         }
+        described(command)
+                .filter(AllowList::isIcebergs)
+                .ifPresent(table -> EarlyChecks.checkDescribed(table, settings.folders()));
         Destinations destinations = new Destinations(session, settings.folders());
         try {
             destinations.check(command);
@@ -85,6 +91,16 @@ final class PlanRule extends Rule<SparkPlan> {
                 ? FileWrite.guarded(write, destinations)
                 : DroppedTable.restoredOnRefusal(
                         Recaching.guarded(DeltaWrite.guarded(session, JdbcAppend.putIn(session, command))));
+    }
+
+    /** The table whose statistics a command shows. */
+    private static Optional<Table> described(SparkPlan command) {
+        if (command instanceof DescribeTableExec describe && describe.isExtended()) {
+            return Optional.of(describe.table());
+        }
+        return command instanceof DescribeColumnExec describe && describe.isExtended()
+                ? Optional.of(describe.table())
+                : Optional.empty();
     }
 
     private static boolean isCommand(SparkPlan plan) {

@@ -13,9 +13,11 @@ import dev.tollgate.spark.settings.Settings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.commons.io.FileUtils;
 import org.apache.iceberg.FileFormat;
@@ -65,6 +67,9 @@ class IcebergTest {
             settings.put("spark.tollgate.folder." + name + ".path", lake + "/" + name);
             settings.put("spark.tollgate.folder." + name + ".sites", "sin");
         }
+        settings.put("spark.tollgate.folder.homely.path", lake + "/homely");
+        settings.put("spark.tollgate.folder.homely.sites", "fra");
+        settings.put("spark.tollgate.folder.homely.allowedSites", "fra");
         settings.put("spark.sql.extensions", "org.apache.iceberg.spark.extensions.IcebergSparkSessionExtensions");
         settings.put("spark.sql.catalog.ice.jdbc.schema-version", "V1");
         spark = LocalSpark.withRules(lake, settings);
@@ -89,6 +94,8 @@ class IcebergTest {
         create("summed", "summed", "'a' = 'b'");
         create("copied", "copied", "'a' = 'b'");
         create("apart", "own", "'write.data.path' = '" + lake + "/secret/apart'");
+        moveData("apart", "own"); // Only its manifests now show where its rows are.
+        create("homely", "homely", "'a' = 'b'");
         create("twice", "own", "'write.data.path' = '" + lake + "/copied/twice'");
         plain("TRUNCATE TABLE ice.db.twice");
         create("spread", "far", "'write.merge.mode' = 'merge-on-read'");
@@ -180,6 +187,97 @@ class IcebergTest {
                 .hasStackTraceContaining("does not exist");
     }
 
+    /** Avro's reader stops in silence at any early end after the file's header. */
+    @ParameterizedTest
+    @CsvSource({
+        "rows, data, .*\\d\\.avro",
+        "deletes, data, .*-deletes\\.avro",
+        "manifest, metadata, .*-m0\\.avro",
+        "list, metadata, snap-.*\\.avro"
+    })
+    void aCopyThatIsCutShortIsNeverRead(String name, String directory, String pattern) throws IOException {
+        String table = "short_" + name;
+        create(table, "copied", "'write.format.default' = 'avro', 'write.delete.mode' = 'merge-on-read'");
+        plain("DELETE FROM ice.db." + table + " WHERE id % 2 = 0");
+        Supplier<InternalRow[]> read = () -> spark.withActive(
+                () -> executable(placed("SELECT id FROM ice.db." + table)).executeCollect());
+        assertThat(read.get()).hasSize(50);
+
+        Path folder = lake.resolve("copied/" + table + "/" + directory);
+        for (Path file : files()) {
+            if (folder.equals(file.getParent()) && file.getFileName().toString().matches(pattern)) {
+                byte[] whole = Files.readAllBytes(file);
+                Files.write(file, Arrays.copyOf(whole, whole.length - 20));
+                Files.delete(file.resolveSibling("." + file.getFileName() + ".crc"));
+            }
+        }
+        assertThatThrownBy(read::get).hasStackTraceContaining("Bring the folder's copies up to date");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"cherry-pick-snapshot-id", "Current-Snapshot-Id"})
+    void aPropertyBringsNoRestrictedSnapshotBackIntoLooserMetadata(String property) throws IOException {
+        String table = "freed" + property.length();
+        create(table, "homely", "'a' = 'b'");
+        long old = plain("SELECT snapshot_id FROM ice.db." + table + ".snapshots")
+                .get(0)
+                .getLong(0);
+        plain("REPLACE TABLE ice.db.%s USING iceberg LOCATION '%s/own/%1$s' AS SELECT 1L AS id".formatted(table, lake));
+        List<Path> files = files();
+
+        refused(
+                () -> spark.sql(
+                        "ALTER TABLE ice.db.%s SET TBLPROPERTIES ('%s' = '%d')".formatted(table, property, old)),
+                "whose rules are looser");
+        assertThat(files()).isEqualTo(files);
+    }
+
+    @Test
+    void aRestrictedTableMayBeReplacedWhereItIs() {
+        create("renewed", "homely", "'a' = 'b'");
+
+        spark.sql("REPLACE TABLE ice.db.renewed (id INT) USING iceberg");
+
+        assertThat(plain("SELECT * FROM ice.db.renewed")).isEmpty();
+    }
+
+    @Test
+    void metadataThatMayDescribeRestrictedRowsIsNotReadAsPlainFiles() throws IOException {
+        List<Path> metadata = files().stream()
+                .filter(file -> lake.resolve("own/apart/metadata").equals(file.getParent())
+                        && !file.toString().endsWith(".crc"))
+                .toList();
+        assertThat(metadata).hasSize(4);
+        for (Path file : metadata) {
+            refused(() -> cut("SELECT content FROM binaryFile.`" + file + "`"), "least and greatest values");
+            refused(() -> spark.sql("ADD FILE '" + file + "'"), "into a copy");
+        }
+    }
+
+    @Test
+    void otherFilesInADirectoryCalledMetadataHaveTheRulesOfTheFoldersBesideIt() {
+        assertThat(Stream.of("metadata/other.avro", "metadata/notes.csv", "own/metadata/other.avro"))
+                .map(name -> folders.residencyOfCopy(new org.apache.hadoop.fs.Path(lake + "/" + name))
+                        .allows("fra"))
+                .containsExactly(false, true, true);
+    }
+
+    /** The files are gone, so any attempt to open one would give another error. */
+    @ParameterizedTest
+    @CsvSource({"secret, .json", "own, .avro"})
+    void aRefusedTablesMetadataIsNotOpened(String folder, String ending) throws IOException {
+        String table = "unopened_" + folder;
+        create(table, folder, "'write.data.path' = '" + lake + "/secret/unopened'");
+        for (Path file : files()) {
+            if (file.startsWith(lake.resolve(folder + "/" + table))
+                    && file.toString().endsWith(ending)) {
+                Files.delete(file);
+            }
+        }
+
+        refused(() -> cut("SELECT id FROM ice.db." + table), "The manifests of");
+    }
+
     @Test
     void aggregatesThatMayLeaveComeFromAScanAndNotFromManifests() {
         assertThat(cut("SELECT max(id) FROM ice.db.summed")
@@ -206,6 +304,10 @@ class IcebergTest {
             SELECT count(*) FROM ice.db.apart WHERE id > 1000                        | The manifests of
             SELECT (SELECT max(id) FROM ice.db.apart)                                | The manifests of
             DELETE FROM ice.db.apart WHERE id < 1000                                 | The manifests of
+            SELECT summary FROM ice.db.apart.snapshots                               | The manifests of
+            DESCRIBE EXTENDED ice.db.apart                                           | The manifests of
+            REPLACE TABLE ice.db.homely (id INT) USING iceberg LOCATION '@/own/freed' | whose rules are looser
+            CREATE OR REPLACE TABLE ice.db.homely (id INT) USING iceberg LOCATION '@/own/freed' | whose rules are looser
             SELECT upper_bounds FROM ice.db.apart.files                              | metadata tables
             SELECT * FROM ice.db.sharded.position_deletes                            | metadata tables
             SELECT * FROM ice.db.sharded.changes                                     | changelogs

@@ -3,14 +3,19 @@ package dev.tollgate.spark;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.sql.SparkSessionExtensions;
+import org.apache.spark.sql.catalyst.catalog.ExternalCatalog;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -117,6 +122,38 @@ class PartitionValuesTest {
         assertThatThrownBy(
                         () -> spark.read().schema("id INT").csv(lake + "/wards").inputFiles())
                 .hasMessageContaining("wards may reach only [sin]. Spark would list");
+    }
+
+    @Test
+    void aTableThatIsRefusedForItsOwnFolderHasNoPartitionFetched() throws Exception {
+        assertThat(callsToRefuse("wards")).isNotEmpty().doesNotContain("listPartitions");
+    }
+
+    @Test
+    @KnownBug("MA20")
+    void norHasOneThatIsRefusedForAPartitionOutsideItsFolder() throws Exception {
+        assertThat(callsToRefuse("apart")).doesNotContain("listPartitions");
+    }
+
+    /** Those that the driver makes to the catalog. */
+    private static List<String> callsToRefuse(String table) throws Exception {
+        List<String> calls = new ArrayList<>();
+        Object shared = spark.sharedState().externalCatalog();
+        Object real = FieldUtils.readField(shared, "delegate", true);
+        Object watched = Proxy.newProxyInstance(
+                ExternalCatalog.class.getClassLoader(),
+                new Class<?>[] {ExternalCatalog.class},
+                (proxy, method, arguments) -> {
+                    calls.add(method.getName());
+                    return method.invoke(real, arguments);
+                });
+        FieldUtils.writeField(shared, "delegate", watched, true);
+        try {
+            assertThatThrownBy(() -> spark.sql("SELECT * FROM " + table)).hasMessageContaining("Spark would list");
+        } finally {
+            FieldUtils.writeField(shared, "delegate", real, true);
+        }
+        return calls;
     }
 
     @Test

@@ -72,12 +72,26 @@ record AddedFiles(SparkContext context, Settings settings) {
     }
 
     private void check(Path file) {
-        Residency rows = settings.folders().residencyOfCopy(file);
-        if (!rows.allowsAll(settings.sites().keySet())) {
-            throw new PlacementException(rows + " Tollgate cannot follow them into a copy of " + file + ".");
+        checkCopy(file);
+        if (!settings.folders().residency().isAnywhere()
+                && settings.folders().enclosing(file).isPresent()) {
+            // A directory is copied whole, and only the names of its files show a table's metadata.
+            Failable.run(() -> {
+                var files = file.getFileSystem(context.hadoopConfiguration()).listFiles(file, true);
+                while (files.hasNext()) {
+                    checkCopy(files.next().getPath());
+                }
+            });
         }
         if (Artifacts.isOneBeingAdded()) {
             new Artifacts(settings, context.hadoopConfiguration()).check(new File(file.toUri()));
+        }
+    }
+
+    private void checkCopy(Path file) {
+        Residency rows = settings.folders().residencyOfCopy(file);
+        if (!rows.allowsAll(settings.sites().keySet())) {
+            throw new PlacementException(rows + " Tollgate cannot follow them into a copy of " + file + ".");
         }
     }
 }

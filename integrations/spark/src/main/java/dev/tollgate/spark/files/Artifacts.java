@@ -3,6 +3,7 @@ package dev.tollgate.spark.files;
 import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Residency;
+import dev.tollgate.spark.plan.TableMetadataFiles;
 import dev.tollgate.spark.settings.Settings;
 import java.io.File;
 import java.io.FileInputStream;
@@ -47,13 +48,15 @@ record Artifacts(Settings settings, Configuration conf) {
         }
     }
 
-    /** A Delta log above a restricted partition holds its least and greatest values. */
+    /** A table's metadata above a restricted partition holds its least and greatest values. */
     private void checkAround(Path folder, File copy) throws IOException {
         checkUnder(folder, copy);
         for (Path table = folder.getParent(); table != null; table = table.getParent()) {
-            Path log = new Path(table, "_delta_log");
-            if (settings.folders().enclosing(log).isPresent()) {
-                checkUnder(log, copy);
+            for (String name : TableMetadataFiles.DIRECTORIES) {
+                Path log = new Path(table, name);
+                if (settings.folders().enclosing(log).isPresent()) {
+                    checkUnder(log, copy);
+                }
             }
         }
     }

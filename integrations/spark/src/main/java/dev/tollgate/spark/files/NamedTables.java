@@ -87,7 +87,9 @@ record NamedTables(SparkSession session) {
         var table = Failable.get(() -> catalog.getTableRawMetadata(identifier));
         return anySource || table.provider().exists("delta"::equalsIgnoreCase)
                 ? locationOf(table.storage())
-                        .flatMap(own -> Stream.concat(Stream.of(own), partitionsOutside(own, table)))
+                        // Lazily, so that a table which is refused for its own folder has no partition fetched.
+                        .flatMap(own -> Stream.concat(
+                                Stream.of(own), Stream.of(own).flatMap(path -> partitionsOutside(path, table))))
                 : Stream.empty();
     }
 

@@ -4,11 +4,13 @@ import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.settings.Settings;
+import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.iceberg.CatalogProperties;
+import org.apache.iceberg.CatalogUtil;
 import org.apache.iceberg.IcebergBuild;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.catalog.Catalog;
@@ -35,10 +37,14 @@ public final class CheckedCatalog extends SparkCatalog {
     private static final String TESTED_VERSION = "1.10.1";
 
     /** Others keep their tables' names among the files, or delete the files of a table that is dropped. */
-    private static final Set<String> TYPES = Set.of("jdbc", "rest");
+    private static final Map<String, Class<? extends Catalog>> TYPES =
+            Map.of("jdbc", CheckedJdbcCatalog.class, "rest", CheckedRestCatalog.class);
 
     private static final Set<String> METADATA_PATHS =
             Set.of(TableCatalog.PROP_LOCATION, TableProperties.WRITE_METADATA_LOCATION);
+
+    /** Iceberg takes these for a cherry-pick and a rollback. */
+    private static final Set<String> SNAPSHOT_CHOICES = Set.of("cherry-pick-snapshot-id", "current-snapshot-id");
 
     static final String RUN_IT_PLAIN = "Run it from an application without Tollgate's extension, at the table's site.";
 
@@ -50,7 +56,9 @@ public final class CheckedCatalog extends SparkCatalog {
             throw new PlacementException("Tollgate's extension is not tested with Iceberg " + IcebergBuild.version()
                     + ", and could give wrong results. Use Iceberg " + TESTED_VERSION + ".");
         }
-        if (!TYPES.contains(options.getOrDefault("type", "").toLowerCase(Locale.ROOT))) {
+        Class<?> type = TYPES.get(
+                options.getOrDefault(CatalogUtil.ICEBERG_CATALOG_TYPE, "").toLowerCase(Locale.ROOT));
+        if (type == null || options.containsKey(CatalogProperties.CATALOG_IMPL)) {
             throw new PlacementException("Tollgate cannot tell what the catalog " + name
                     + " reads or changes. Of Iceberg's, it supports those whose type is jdbc or rest.");
         }
@@ -59,7 +67,10 @@ public final class CheckedCatalog extends SparkCatalog {
         if (!io.equals(HadoopFileIO.class.getName())) {
             throw IcebergTable.unknownIo("The catalog " + name, io);
         }
-        return super.buildIcebergCatalog(name, options);
+        Map<String, String> checked = new HashMap<>(options.asCaseSensitiveMap());
+        checked.keySet().removeIf(CatalogUtil.ICEBERG_CATALOG_TYPE::equalsIgnoreCase);
+        checked.put(CatalogProperties.CATALOG_IMPL, type.getName());
+        return super.buildIcebergCatalog(name, new CaseInsensitiveStringMap(checked));
     }
 
     @Override
@@ -109,18 +120,18 @@ public final class CheckedCatalog extends SparkCatalog {
     public StagedTable stageReplace(
             Identifier name, StructType schema, Transform[] partitions, Map<String, String> properties)
             throws NoSuchTableException {
-        return changeable(super.stageReplace(name, schema, partitions, properties));
+        return replacing(name, super.stageReplace(name, schema, partitions, properties));
     }
 
     @Override
     public StagedTable stageCreateOrReplace(
             Identifier name, StructType schema, Transform[] partitions, Map<String, String> properties) {
-        return changeable(super.stageCreateOrReplace(name, schema, partitions, properties));
+        return replacing(name, super.stageCreateOrReplace(name, schema, partitions, properties));
     }
 
     @Override
     public Table alterTable(Identifier name, TableChange... changes) throws NoSuchTableException {
-        changeable(loadTable(name));
+        Table table = changeable(loadTable(name));
         for (TableChange change : changes) {
             String property = change instanceof TableChange.SetProperty set
                     ? set.property()
@@ -129,6 +140,9 @@ public final class CheckedCatalog extends SparkCatalog {
                 throw new PlacementException("Tollgate cannot follow the metadata of " + name
                         + " to another folder. To have new rows kept at another site, set "
                         + TableProperties.WRITE_DATA_LOCATION + ".");
+            }
+            if (SNAPSHOT_CHOICES.contains(property.toLowerCase(Locale.ROOT))) {
+                IcebergTable.of(table, folders).checkCommitOfAnySnapshot();
             }
         }
         return super.alterTable(name, changes);
@@ -148,8 +162,21 @@ public final class CheckedCatalog extends SparkCatalog {
         return table;
     }
 
+    /** A replaced table keeps its old snapshots, whose summaries go wherever its metadata does. */
+    private StagedTable replacing(Identifier name, StagedTable table) {
+        IcebergTable next = IcebergTable.of(changeable(table), folders);
+        if (!next.metadata.snapshots().isEmpty()) {
+            IcebergTable last = IcebergTable.of(ProcedureCall.passingFaults(() -> loadTable(name)), folders);
+            if (!last.metadataPath().equals(next.metadataPath())) {
+                next.checkCommitOfAnySnapshot();
+            }
+        }
+        return table;
+    }
+
     private <T extends Table> T changeable(T table) {
         IcebergTable.of(table, folders).checkCommit(Residency.ANYWHERE);
+        CheckedCommits.putIn(table);
         return table;
     }
 }

@@ -13,6 +13,7 @@ import org.apache.spark.sql.catalyst.plans.logical.AppendData;
 import org.apache.spark.sql.catalyst.plans.logical.OverwriteByExpression;
 import org.apache.spark.sql.catalyst.plans.logical.OverwritePartitionsDynamic;
 import org.apache.spark.sql.catalyst.plans.logical.V2WriteCommand;
+import org.apache.spark.sql.connector.catalog.Table;
 import org.apache.spark.sql.execution.datasources.v2.DataSourceV2Relation;
 import org.apache.spark.sql.util.CaseInsensitiveStringMap;
 import scala.jdk.javaapi.CollectionConverters;
@@ -27,8 +28,9 @@ public final class EarlyChecks {
 
     /** Before Spark asks the table for a scan. */
     public static void checkSource(DataSourceV2Relation source, Folders folders) {
-        IcebergTable.of(source.table(), folders).checkOpening();
-        MetadataTables.check(source.table());
+        IcebergTable table = IcebergTable.of(source.table(), folders);
+        table.checkOpening();
+        MetadataTables.check(source.table(), table);
         for (String option : REFUSED_OPTIONS) {
             if (source.options().containsKey(option)
                     && !Compaction.isUnderWay(source.options().get(option))) {
@@ -36,6 +38,11 @@ public final class EarlyChecks {
                         "Tollgate cannot place a scan that has the option " + option + ". Leave it out.");
             }
         }
+    }
+
+    /** DESCRIBE EXTENDED counts a table's rows by its metadata, with no scan. */
+    public static void checkDescribed(Table table, Folders folders) {
+        IcebergTable.of(table, folders).checkSummaries();
     }
 
     /** Before Spark asks the table for a write, which is when Iceberg would commit a merged schema. */

@@ -38,6 +38,7 @@ public final class IcebergFormat implements FileFormat {
     private final String name;
     private final TableMetadata table;
     private final PartitionReaderFactory readers;
+    private final boolean copied;
 
     IcebergFormat(
             String name,
@@ -45,13 +46,15 @@ public final class IcebergFormat implements FileFormat {
             Schema columns,
             Expression filter,
             boolean caseSensitive,
-            PartitionReaderFactory readers) {
+            PartitionReaderFactory readers,
+            boolean copied) {
         this.name = name;
         this.table = table;
         this.columns = columns;
         this.filter = filter;
         this.caseSensitive = caseSensitive;
         this.readers = readers;
+        this.copied = copied;
     }
 
     /** The readers open files through their table, so they get a copy whose files are those of this scan's file system. */
@@ -64,8 +67,10 @@ public final class IcebergFormat implements FileFormat {
             Seq<Filter> filters,
             Map<String, String> options,
             Configuration conf) {
-        var io = new ScanFileIO(session.sparkContext()
-                .broadcast(new SerializableConfiguration(conf), Scala.tag(SerializableConfiguration.class)));
+        var io = new ScanFileIO(
+                session.sparkContext()
+                        .broadcast(new SerializableConfiguration(conf), Scala.tag(SerializableConfiguration.class)),
+                copied);
         return new SplitReader(
                 SerializableTable.copyOf(new BaseTable(new StaticTableOperations(table, io), name)),
                 columns,

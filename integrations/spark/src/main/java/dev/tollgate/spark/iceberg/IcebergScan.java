@@ -1,6 +1,7 @@
 package dev.tollgate.spark.iceberg;
 
 import dev.tollgate.spark.PlacementException;
+import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Plans;
 import dev.tollgate.spark.plan.Scala;
@@ -10,12 +11,14 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.function.Failable;
 import org.apache.commons.lang3.reflect.FieldUtils;
 import org.apache.commons.lang3.reflect.MethodUtils;
 import org.apache.iceberg.BaseScanTaskGroup;
 import org.apache.iceberg.BatchScan;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.ScanTaskGroup;
 import org.apache.iceberg.Schema;
@@ -115,7 +118,8 @@ public final class IcebergScan {
                 columns,
                 filter,
                 (Boolean) ask(scan, "caseSensitive"),
-                step.readerFactory());
+                step.readerFactory(),
+                readsCopies(tasks, table));
         var relation = new HadoopFsRelation(
                 new SnapshotFiles(scan, table, snapshot, columns, tasks),
                 new StructType(),
@@ -135,6 +139,14 @@ public final class IcebergScan {
                 Scala.seq(List.of()),
                 Option.empty(),
                 true);
+    }
+
+    private static boolean readsCopies(List<ScanTaskGroup<FileScanTask>> groups, IcebergTable table) {
+        return table.folders.all().stream().anyMatch(Folder::hasCopies)
+                && groups.stream()
+                        .flatMap(group -> group.tasks().stream())
+                        .<ContentFile<?>>flatMap(task -> Stream.concat(Stream.of(task.file()), task.deletes().stream()))
+                        .anyMatch(file -> WholeFiles.hasCopies(file.location(), table));
     }
 
     /** The catalog's own Hadoop settings. Iceberg never skips a file, whatever the session says. */

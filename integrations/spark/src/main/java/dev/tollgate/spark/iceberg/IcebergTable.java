@@ -53,6 +53,7 @@ public final class IcebergTable {
         if (table == null
                 || !(table instanceof HasTableOperations kept)
                 || !(named instanceof StagedSparkTable
+                        || kept.operations() instanceof CheckedCommits
                         || OPERATIONS.contains(kept.operations().getClass().getName()))) {
             throw new PlacementException(
                     "Tollgate cannot tell what " + named.name()
@@ -132,13 +133,27 @@ public final class IcebergTable {
         Stream<Path> lists = metadata.snapshots().stream()
                 .flatMap(snapshot -> Stream.ofNullable(snapshot.manifestListLocation()))
                 .map(this::path);
-        checkReachesDriver(Residency.all(Stream.concat(Stream.of(path(metadata.location()), metadataPath()), lists)
+        Stream<Path> data = metadata.snapshots().isEmpty() ? Stream.empty() : Stream.of(path(DataPaths.of(metadata)));
+        checkReachesDriver(Residency.all(Stream.of(Stream.of(path(metadata.location()), metadataPath()), lists, data)
+                .flatMap(paths -> paths)
                 .map(folders::residencyUnder)));
     }
 
     /** Files that a filter skips count too, since whether it skips one tells of its least and greatest values. */
     void checkScan(@Nullable Snapshot snapshot) {
         checkReachesDriver(residencyOf(snapshot));
+    }
+
+    /** Each snapshot's summary counts its rows, and can name its partitions. */
+    void checkSummaries() {
+        if (!folders.residency().ofAggregates().allows(folders.home())) {
+            checkReachesDriver(residencyOfAllSnapshots());
+        }
+    }
+
+    /** Whether the driver may read that file of metadata. */
+    boolean mayOpen(Path file) {
+        return folders.residencyUnder(file).ofAggregates().allows(folders.home());
     }
 
     Path path(String location) {
@@ -150,8 +165,13 @@ public final class IcebergTable {
         return Residency.all(metadata.snapshots().stream().map(this::residencyOf));
     }
 
+    /** It refuses manifests that are cut short, since those would leave files out. */
     private Residency residencyOf(@Nullable Snapshot snapshot) {
-        if (snapshot == null || folders.residency().ofAggregates().isAnywhere()) {
+        if (snapshot == null) {
+            return Residency.ANYWHERE;
+        }
+        WholeFiles.checkManifests(snapshot, this);
+        if (folders.residency().ofAggregates().isAnywhere()) {
             return Residency.ANYWHERE;
         }
         return Residency.all(snapshot.allManifests(io).stream()
@@ -161,6 +181,10 @@ public final class IcebergTable {
     }
 
     private void checkReachesDriver(Residency rows) {
+        checkReachesDriver(rows, name, folders);
+    }
+
+    static void checkReachesDriver(Residency rows, String name, Folders folders) {
         Residency values = rows.ofAggregates();
         if (!values.allows(folders.home())) {
             throw new PlacementException(values + " The manifests of " + name
@@ -175,10 +199,10 @@ public final class IcebergTable {
                     "Tollgate cannot tell where the " + TableProperties.WRITE_LOCATION_PROVIDER_IMPL + " of " + name
                             + " puts files. Set " + TableProperties.WRITE_DATA_LOCATION + " instead.");
         }
-        return path(metadata.property(TableProperties.WRITE_DATA_LOCATION, metadata.location() + "/data"));
+        return path(DataPaths.of(metadata));
     }
 
-    private Path metadataPath() {
+    Path metadataPath() {
         return path(metadata.property(TableProperties.WRITE_METADATA_LOCATION, metadata.location() + "/metadata"));
     }
 }

@@ -35,10 +35,13 @@ final class MetadataTables {
         return table instanceof SparkTable own && own.table() instanceof BaseMetadataTable;
     }
 
-    static void check(Table table) {
+    static void check(Table table, IcebergTable described) {
         if (has(table) && !ALLOWED.contains(((SparkTable) table).table().getClass())) {
             throw new PlacementException("Tollgate cannot follow the values in manifests into " + table.name()
                     + ". Of Iceberg's metadata tables, it supports snapshots, history, refs and metadata_log_entries.");
+        }
+        if (table instanceof SparkTable own && own.table() instanceof SnapshotsTable) {
+            described.checkSummaries();
         }
     }
 

@@ -4,9 +4,11 @@ import dev.tollgate.spark.PlacementException;
 import dev.tollgate.spark.plan.Folder;
 import dev.tollgate.spark.plan.Residency;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.function.Failable;
@@ -19,8 +21,11 @@ import org.apache.iceberg.LocationProviders;
 import org.apache.iceberg.StaticTableOperations;
 import org.apache.iceberg.TableProperties;
 import org.apache.iceberg.spark.source.SerializableTableWithSize;
+import org.apache.iceberg.util.DeleteFileSet;
 import org.apache.spark.api.java.JavaSparkContext;
+import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.sql.connector.write.DataWriterFactory;
+import org.apache.spark.sql.connector.write.DeltaWriterFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,22 +104,66 @@ public record NewFiles(IcebergTable table, @Nullable String location, List<FileS
             Failable.run(() -> FieldUtils.writeField(
                     writers, "tableBroadcast", context.broadcast(SerializableTableWithSize.copyOf(copy)), true));
         }
+        if (writers instanceof DeltaWriterFactory) {
+            keepOwnDeletes(writers, context);
+        }
         return writers;
+    }
+
+    /** A writer of deletes is given the earlier ones of the whole scan, whose names and partition values may be restricted. */
+    @SuppressWarnings("unchecked")
+    private void keepOwnDeletes(DataWriterFactory writers, JavaSparkContext context) {
+        String field = "rewritableDeletesBroadcast";
+        var all =
+                (Broadcast<Map<String, DeleteFileSet>>) Failable.get(() -> FieldUtils.readField(writers, field, true));
+        if (all != null) {
+            Map<String, DeleteFileSet> byDataFile = new HashMap<>(all.value());
+            byDataFile
+                    .keySet()
+                    .retainAll(old.stream().map(task -> task.file().location()).collect(Collectors.toSet()));
+            Failable.run(() -> FieldUtils.writeField(writers, field, context.broadcast(byDataFile), true));
+        }
     }
 
     private Path path() {
         return location == null ? table.dataPath() : table.path(location);
     }
 
+    /** New files in an imported table's directory would add rows to that table, and be deleted with it. */
     private static @Nullable String locationIn(Folder folder, List<FileScanTask> files, IcebergTable table) {
-        return table.folders.enclosing(table.dataPath()).filter(folder::equals).isPresent()
+        Optional<Folder> ofDataPath = table.folders.enclosing(table.dataPath());
+        if (ofDataPath.filter(folder::equals).isPresent()) {
+            return null;
+        }
+        List<String> directories = files.stream()
+                .map(task -> StringUtils.substringBeforeLast(task.file().location(), "/"))
+                .map(directory -> withoutPartitions(directory, folder, table))
+                .distinct()
+                .sorted(Comparator.comparingInt(String::length))
+                .toList();
+        Optional<String> own = directories.stream()
+                .filter(directory -> DataPaths.hold(table.path(directory), table))
+                .findFirst();
+        if (own.isPresent()) {
+            return own.get();
+        }
+        return ofDataPath
+                        .filter(data -> data.sites().equals(folder.sites())
+                                && Residency.of(folder).isKeptBy(data))
+                        .isPresent()
                 ? null
-                : files.stream()
-                        .map(task -> StringUtils.substringBeforeLast(task.file().location(), "/"))
-                        .distinct()
-                        .map(directory -> withoutPartitions(directory, folder, table))
-                        .min(Comparator.comparingInt(String::length))
-                        .orElseThrow();
+                : apart(folder, directories, table);
+    }
+
+    /** Spark, Hive and Delta skip a directory whose name begins with an underscore. */
+    private static String apart(Folder folder, List<String> directories, IcebergTable table) {
+        if (directories.stream()
+                .anyMatch(directory -> Folder.normal(table.path(directory)).equals(folder.path()))) {
+            throw new PlacementException("Tollgate cannot put the new files in " + folder.path()
+                    + ", which may be another table's directory. Set write.data.path to a folder at " + folder.sites()
+                    + " that has the same allowedSites.");
+        }
+        return folder.path() + "_iceberg-" + table.metadata.uuid();
     }
 
     /** The writer adds those directories again. */

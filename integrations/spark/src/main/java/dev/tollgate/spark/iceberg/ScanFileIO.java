@@ -7,8 +7,12 @@ import org.apache.iceberg.io.OutputFile;
 import org.apache.spark.broadcast.Broadcast;
 import org.apache.spark.util.SerializableConfiguration;
 
-/** Opens files with a scan's own Hadoop settings, which lead to a relay if the files are at another site. */
-record ScanFileIO(Broadcast<SerializableConfiguration> conf) implements FileIO {
+/**
+ * Opens files with a scan's own Hadoop settings, which lead to a relay if the files are at another site.
+ *
+ * @param copied whether any of the scan's files has several copies
+ */
+record ScanFileIO(Broadcast<SerializableConfiguration> conf, boolean copied) implements FileIO {
     @Override
     public InputFile newInputFile(String location) {
         return HadoopInputFile.fromLocation(location, conf.value().value());
@@ -16,7 +20,8 @@ record ScanFileIO(Broadcast<SerializableConfiguration> conf) implements FileIO {
 
     @Override
     public InputFile newInputFile(String location, long length) {
-        return HadoopInputFile.fromLocation(location, length, conf.value().value());
+        var file = HadoopInputFile.fromLocation(location, length, conf.value().value());
+        return copied ? WholeFiles.checked(file) : file;
     }
 
     @Override

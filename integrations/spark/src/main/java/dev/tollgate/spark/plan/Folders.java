@@ -146,12 +146,12 @@ public record Folders(List<Folder> all, String home) {
         return changedUnder(table).stream().anyMatch(this::isAbroad);
     }
 
-    /** Refuses to read a Delta log as plain files if its table has a stricter folder, whose least and greatest values it holds. */
+    /** Refuses to read a table's metadata as plain files if it may hold the least and greatest values of a stricter folder. */
     public void checkNoLogOfStricterRows(Path file) {
         Residency values = ofLoggedValues(file);
         if (!values.isAnywhere() && !values.isKeptBy(of(file))) {
-            throw new PlacementException(
-                    values + " " + file + " may hold their least and greatest values. Read the table through Delta.");
+            throw new PlacementException(values + " " + file
+                    + " may hold their least and greatest values. Read the table through Delta or Iceberg.");
         }
     }
 
@@ -165,8 +165,7 @@ public record Folders(List<Folder> all, String home) {
             return Residency.ANYWHERE;
         }
         return Residency.all(Stream.of(Folder.normal(file), RealPaths.real(file))
-                        .filter(path -> path.contains("/_delta_log/"))
-                        .map(path -> residencyUnder(new Path(path.substring(0, path.indexOf("/_delta_log/") + 1)))))
+                        .map(path -> TableMetadataFiles.describedBy(path, this)))
                 .and(ofHardLinkedLogs(file))
                 .ofAggregates();
     }
@@ -179,7 +178,8 @@ public record Folders(List<Folder> all, String home) {
                 .flatMap(folder -> Stream.iterate(new Path(folder.path()), Objects::nonNull, Path::getParent))
                 .distinct()
                 .filter(table -> enclosing(table).isPresent()
-                        && RealPaths.mayHaveHardLink(Folder.normal(table) + "_delta_log/", file))
+                        && TableMetadataFiles.DIRECTORIES.stream()
+                                .anyMatch(name -> RealPaths.mayHaveHardLink(Folder.normal(table) + name + "/", file)))
                 .map(this::residencyUnder));
     }
 

@@ -65,7 +65,7 @@ public record Residency(List<Folder> sources) {
     }
 
     /** Whether rows that are read back from that folder could go no further than these. */
-    boolean isKeptBy(Folder destination) {
+    public boolean isKeptBy(Folder destination) {
         Residency there = of(destination);
         return isKeptBy(there) && ofAggregates().isKeptBy(there.ofAggregates());
     }

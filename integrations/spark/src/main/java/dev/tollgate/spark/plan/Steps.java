@@ -117,6 +117,7 @@ public final class Steps {
             UnionExec.class,
             CoalesceExec.class,
             SampleExec.class,
+            RenumberedExec.class,
             GlobalLimitExec.class,
             CollectLimitExec.class,
             CollectTailExec.class,
@@ -208,7 +209,7 @@ public final class Steps {
                 : Need.PARTITIONS;
     }
 
-    private static boolean isRandom(SparkPlan step) {
+    static boolean isRandom(SparkPlan step) {
         return step instanceof SampleExec || !step.expressions().forall(Expression::deterministic);
     }
 

@@ -7,6 +7,7 @@ import dev.tollgate.spark.iceberg.IcebergTable;
 import dev.tollgate.spark.iceberg.NewFiles;
 import dev.tollgate.spark.plan.Folders;
 import dev.tollgate.spark.plan.Plans;
+import dev.tollgate.spark.plan.RenumberedExec;
 import dev.tollgate.spark.plan.Residency;
 import dev.tollgate.spark.plan.Scala;
 import dev.tollgate.spark.plan.WriteExec;
@@ -20,6 +21,7 @@ import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.apache.commons.lang3.SerializationUtils;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.iceberg.FileScanTask;
@@ -100,6 +102,7 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
     /** A command that only drops whole files from the table runs no task. */
     public static SparkPlan guarded(SparkPlan command, Table table, Folders folders) {
         IcebergTable.of(table, folders).checkCommit(Residency.ANYWHERE);
+        Commits.check(table);
         return command instanceof V2ExistingTableWriteExec
                 ? new GuardedExec(new IcebergWrite(table, folders), Plans.mapChildren(command, PlacedExec::of))
                 : command;
@@ -114,9 +117,7 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
         List<WriterCommitMessage> written = new ArrayList<>();
         try (Statement statement = query.statement()) {
             changedScans(query.plan()).forEach(scan -> skipUnchangedFiles(scan, statement));
-            List<SparkPlan> steps = places(query.plan(), target).stream()
-                    .map(place -> step(write, batch, place))
-                    .toList();
+            List<SparkPlan> steps = steps(write, query.plan(), batch, target);
             if (!IcebergTable.of(table, folders).dataPath().equals(target.dataPath())) {
                 throw new PlacementException(
                         "The place of " + table.name() + "'s new files has just changed. Run the statement again.");
@@ -134,6 +135,18 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
         return new InternalRow[0];
     }
 
+    /** A copy of the query for each folder that gets new files. */
+    List<SparkPlan> steps(V2ExistingTableWriteExec write, SparkPlan query, BatchWrite batch, IcebergTable target) {
+        List<NewFiles> places = places(query, target);
+        return IntStream.range(0, places.size())
+                .mapToObj(copy -> step(
+                        write,
+                        RenumberedExec.putIn(query, copy, places.size(), IcebergWrite::readsChangedRows),
+                        batch,
+                        places.get(copy)))
+                .toList();
+    }
+
     /** A row that a merge inserts belongs to no folder, and it must see all the table's rows to know which those are. */
     private List<NewFiles> places(SparkPlan query, IcebergTable target) {
         List<FileScanTask> changed = changedScans(query).stream()
@@ -145,12 +158,11 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
                 : NewFiles.beside(changed, target);
     }
 
-    private SparkPlan step(V2ExistingTableWriteExec write, BatchWrite batch, NewFiles place) {
+    private SparkPlan step(V2ExistingTableWriteExec write, SparkPlan query, BatchWrite batch, NewFiles place) {
         place.check();
         if (write instanceof WriteDeltaExec) {
             place.checkEarlierDeletes();
         }
-        PlacedExec query = (PlacedExec) write.query();
         // Iceberg makes no use of the number of partitions, which is not known yet.
         DataWriterFactory factory = place.aim(
                 batch.createBatchWriterFactory(new PhysicalWriteInfoImpl(1)),
@@ -161,7 +173,7 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
                 && (query.outputOrdering().isEmpty() || query.outputPartitioning() instanceof RangePartitioning);
         return new WriteExec(
                 new Checked(place.site(), new Files(joins, write.writingTask(), factory), place),
-                IcebergScan.putIn(query.plan(), folders, place.old()));
+                IcebergScan.putIn(query, folders, place.old()));
     }
 
     void commit(BatchWrite batch, WriterCommitMessage[] written) {
@@ -188,11 +200,14 @@ public record IcebergWrite(Table table, Folders folders) implements GuardedExec.
     private static List<BatchScanExec> changedScans(SparkPlan query) {
         Set<Scan> seen = Collections.newSetFromMap(new IdentityHashMap<>());
         return Plans.nodes(query)
-                .filter(step -> step instanceof BatchScanExec scan
-                        && IcebergScan.readsChangedRows(scan)
-                        && seen.add(scan.scan()))
+                .filter(IcebergWrite::readsChangedRows)
                 .map(BatchScanExec.class::cast)
+                .filter(step -> seen.add(step.scan()))
                 .toList();
+    }
+
+    private static boolean readsChangedRows(SparkPlan step) {
+        return step instanceof BatchScanExec scan && IcebergScan.readsChangedRows(scan);
     }
 
     /** Copy-on-write replaces every file that its scan reads. Spark adds a subquery that finds those in which a row changes. */
