@@ -29,7 +29,7 @@ All were argued, not measured.
 
 ## What it costs
 
-Such an edit takes two versions and three more round trips to the farthest cell. The tenant's new queries get 429 meanwhile, and until the amending cell answers or is fenced, if that is lost just then.
+Such an edit takes two versions and three more round trips to the farthest cell. The tenant's new queries, and waiting ones that come to fit, get 429 meanwhile, and until the amending cell answers or is fenced, if that is lost just then.
 An edit that fails at step 3 leaves the version two higher, so a file that states the old one gets 409. Below level 6 the edit is refused. The limit of 16 tenants at a time is gone.
 
 The simulation does not run these steps, since they are the server's. `NewParentsTest` runs them against scripted leaders, and `JoiningTenantsTest` runs a cell's part.

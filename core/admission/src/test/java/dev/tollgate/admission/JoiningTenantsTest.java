@@ -44,6 +44,8 @@ class JoiningTenantsTest {
 
         assertThat(new TenantTree(with(department)).joinersIn(new TenantTree(with(department, below))))
                 .containsExactly("*");
+        assertThat(new TenantTree(with(department, below, TEAM)).joinersIn(new TenantTree(with(department, below))))
+                .containsExactly("team");
     }
 
     @ParameterizedTest

@@ -172,9 +172,13 @@ final class LeaderThread implements AutoCloseable {
 
     /** Null unless the thread runs. It takes ten turns a second even while this replica only follows. */
     @Nullable
-    Pulse pulse() {
+    Pulse pulse(Pulse.Reads ofRecords) {
         return thread.isAlive()
-                ? new Pulse(turns.get(), ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId()))
+                ? new Pulse(
+                        turns.get(),
+                        ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId()),
+                        oldIds.reads(),
+                        ofRecords)
                 : null;
     }
 

@@ -4,6 +4,7 @@ import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
+import dev.tollgate.replica.raft.machine.Pulse;
 import dev.tollgate.replica.store.DiskHistory;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -54,6 +55,10 @@ final class OldIds implements AutoCloseable {
         return request instanceof Request.Submit submit
                 ? submit.query()
                 : request instanceof Request.Quote quote ? quote.query() : null;
+    }
+
+    Pulse.Reads reads() {
+        return reader.reads();
     }
 
     private boolean isOnDisk(String id) {

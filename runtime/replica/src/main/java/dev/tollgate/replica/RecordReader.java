@@ -1,6 +1,7 @@
 package dev.tollgate.replica;
 
 import dev.tollgate.admission.state.FairShare;
+import dev.tollgate.replica.raft.machine.Pulse;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.RoundRobin;
@@ -8,6 +9,8 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,8 @@ final class RecordReader implements AutoCloseable {
     private final FairShare places = FairShare.givingOneTenant(MOST_FOR_ONE_OWNER);
     private final Executor thread;
     private final LongSupplier millis;
+    private final AtomicLong ended = new AtomicLong();
+    private final AtomicInteger running = new AtomicInteger();
     private volatile boolean closed;
 
     private final RoundRobin<String, Task> waiting = new RoundRobin<>();
@@ -58,12 +63,20 @@ final class RecordReader implements AutoCloseable {
     private void readNext() {
         Task task = next();
         places.giveBack(task.owner, 1);
+        running.incrementAndGet();
         try {
             (closed || millis.getAsLong() - task.askedAtMs > STALE_MS ? task.refusal : task.reading).run();
         } catch (RuntimeException fault) {
             LOG.warn("A record cannot be read: {}", fault.toString());
             task.refusal.run();
+        } finally {
+            ended.incrementAndGet();
+            running.decrementAndGet();
         }
+    }
+
+    Pulse.Reads reads() {
+        return new Pulse.Reads(ended.get(), running.get() > 0);
     }
 
     private synchronized Task next() {

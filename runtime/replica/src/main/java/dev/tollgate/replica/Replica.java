@@ -603,7 +603,7 @@ public final class Replica implements AutoCloseable {
 
         @Override
         public @Nullable Pulse leaderPulse() {
-            return leaderThread.pulse();
+            return leaderThread.pulse(records.reads());
         }
 
         @Override

@@ -12,7 +12,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,6 +24,8 @@ class ColdIndexTest {
     Path root;
 
     private final Set<String> readers = ConcurrentHashMap.newKeySet();
+
+    private volatile CompletableFuture<Void> diskAnswers = CompletableFuture.completedFuture(null);
 
     @Test
     void requestsAboutOldIdsAreLookedUpApartFromTheLeaderAndTheLog() throws Exception {
@@ -52,6 +56,27 @@ class ColdIndexTest {
             cell.awaitAgreement();
 
             assertThat(readers).isNotEmpty().allMatch(thread -> thread.contains("read-"));
+        }
+    }
+
+    @Test
+    void aLeaderWhoseReadOfTheIndexHangsMakesWay() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.SMALL, 0).startAll()) {
+            QueryRecord old = cell.settle("old", 1).get(0);
+            cell.admitUntilPurged(0, 150);
+            cell.awaitAgreement();
+            int leader = cell.leader();
+            diskAnswers = new CompletableFuture<>();
+            watchIndex(cell.get(leader));
+            try {
+                cell.get(leader).request(new Request.Get(old.id()), unheard -> {});
+
+                TestCell.awaitTrue(() -> Stream.of((leader + 1) % 3, (leader + 2) % 3)
+                        .anyMatch(other ->
+                                cell.ask(other, new Request.Get(old.id())).equals(new Answer.Recorded(old))));
+            } finally {
+                diskAnswers.complete(null);
+            }
         }
     }
 
@@ -93,6 +118,7 @@ class ColdIndexTest {
                         .walk(frames ->
                                 frames.anyMatch(frame -> frame.getMethodName().equals("peek")))) {
                     readers.add(Thread.currentThread().getName());
+                    diskAnswers.join();
                 }
                 super.seek(position);
             }

@@ -1,10 +1,10 @@
 package dev.tollgate.cli;
 
-import static java.util.Objects.requireNonNullElse;
-
+import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.TollgateClient;
 import dev.tollgate.console.ClientCommand;
 import dev.tollgate.console.Wording;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.QueryRecord;
@@ -41,15 +41,20 @@ final class CancelCommand extends ClientCommand {
         ids.forEach(QueryFile::refuseInPlaceOfId);
         ids.forEach(QueryId::check);
         try (TollgateClient client = connect()) {
+            String name = holder == null && canSayThatItIsAnother(client) ? Holder.ANOTHER : holder;
             for (String id : ids) {
-                QueryRecord record = client.blocking().cancelAs(requireNonNullElse(holder, Holder.ANOTHER), id);
-                if (holder == null && record.held()) {
-                    // Until the feature level is 6, that name passes for some other holder's, and ends nothing.
-                    record = client.blocking().cancel(id);
-                }
+                QueryRecord record = name == null
+                        ? client.blocking().cancel(id)
+                        : client.blocking().cancelAs(name, id);
                 print(json, record, List.of(Wording.headline(record)));
             }
             return 0;
         }
+    }
+
+    /** Below that feature level the name passes for some other holder's, and ends nothing. */
+    private static boolean canSayThatItIsAnother(TollgateClient client) {
+        return Capability.DISCLAIMED_ENDINGS.isIn(
+                BlockingClient.await(client.topology()).featureLevel());
     }
 }

@@ -45,7 +45,10 @@ public final class Wording {
                                         : " It was preempted at "
                                                 + lease.preempted().at() + ".");
         String down = lease == null || lease.down().isEmpty() ? "" : " DOWN: " + String.join(", ", lease.down()) + ".";
-        return record.id() + " was " + outcome(record.decision()) + "." + state + down;
+        String unreserved = lease != null && lease.unreserved()
+                ? " Its tenant is preemptible, so nothing is reserved. Run it with 'tollgate run', which follows its speed."
+                : "";
+        return record.id() + " was " + outcome(record.decision()) + "." + state + down + unreserved;
     }
 
     public static String undecided(String id, TollgateClient.Lookup found) {

@@ -113,16 +113,35 @@ final class CellEndpoints {
                     }
                     // A leader of an earlier release would skip a newer field, and make the move without it.
                     move.assignment().checkLevel(cluster.estate().charter());
-                    Topology edited = move.assignment().topology();
-                    // A repeat or a stale request changes nothing, and the leader says which it is.
-                    return edited == null || move.baseVersion() != config.version()
-                            ? cluster.askFirstCell(move, deadline)
-                            : new NewParents(cluster, config, edited)
-                                    .make(version -> new Request.Assign(cell, move.assignment(), version), deadline);
+                    return send(move, deadline);
                 })
                 .thenCompose(answer -> answer instanceof Answer.Synced synced
                         ? onceSpread(synced, excused, deadline)
                         : CompletableFuture.completedFuture(Response.of(answer)));
+    }
+
+    /** This node's own version may be behind, so an edit is checked against that of the cell which makes the next. */
+    private CompletableFuture<Answer> send(Request.Assign move, Deadline deadline) {
+        Topology edited = move.assignment().topology();
+        if (edited == null) {
+            return cluster.askFirstCell(move, deadline);
+        }
+        return cluster.askFirstCell(new Request.Sync(), deadline)
+                .thenComposeAsync(
+                        answer -> {
+                            if (!(answer instanceof Answer.Synced inForce)) {
+                                return CompletableFuture.completedFuture(answer);
+                            }
+                            // A repeat or a stale request changes nothing, and the leader says which it is.
+                            return move.baseVersion() != inForce.charter().version()
+                                    ? cluster.askFirstCell(move, deadline)
+                                    : new NewParents(cluster, inForce.charter(), edited)
+                                            .make(
+                                                    version ->
+                                                            new Request.Assign(move.cell(), move.assignment(), version),
+                                                    deadline);
+                        },
+                        EstateEndpoints.PARSER);
     }
 
     /** A new cell is founded on this answer, so it is given only once no loss of cells can undo the version. */

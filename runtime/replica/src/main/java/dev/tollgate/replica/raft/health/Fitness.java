@@ -74,6 +74,8 @@ public final class Fitness {
     private final Standstill disk = new Standstill();
     private final Standstill ledger = new Standstill();
     private final Standstill leaderCpu = new Standstill();
+    private final Standstill indexReads = new Standstill();
+    private final Standstill recordReads = new Standstill();
     private final Standstill leaderTurns = new Standstill();
     private final Supplier<@Nullable Pulse> pulse;
     private final Pace pace = new Pace();
@@ -180,14 +182,22 @@ public final class Fitness {
         boolean ledgerHangs = ledger.look(log.applied().index(), log.committedIndex()) >= LEDGER_LOOKS;
         boolean makesNoTurn = now != null && leaderTurns.look(now.turns(), Long.MAX_VALUE) >= TURN_LOOKS;
         boolean isBlocked = now != null && leaderCpu.look(now.turns() + now.cpuNanos(), Long.MAX_VALUE) >= DISK_LOOKS;
+        boolean indexHangs = now != null && hangs(indexReads, now.ofIndex());
+        boolean recordHangs = now != null && hangs(recordReads, now.ofRecords());
         if (diskHangs) {
             return "its disk has synced nothing" + lasting(DISK_LOOKS);
         } else if (ledgerHangs) {
             return "it has applied nothing" + lasting(LEDGER_LOOKS);
+        } else if (indexHangs || recordHangs) {
+            return "a read of its history has hung" + lasting(DISK_LOOKS);
         } else if (isBlocked) {
             return "the thread that leads has been blocked, perhaps by the disk," + lasting(DISK_LOOKS);
         }
         return makesNoTurn ? "the thread that leads has ended no turn" + lasting(TURN_LOOKS) : null;
+    }
+
+    private static boolean hangs(Standstill watch, Pulse.Reads reads) {
+        return watch.look(reads.ended(), reads.anyIsUnderWay() ? Long.MAX_VALUE : 0) >= DISK_LOOKS;
     }
 
     private static String lasting(int looks) {
