@@ -47,6 +47,11 @@ public final class Tenant {
         return levels;
     }
 
+    /** Whether any of its levels has a budget of {@link CoreHours}. */
+    public boolean paysCoreHours() {
+        return rules.maxDailyCoreHours() != null || (parent != null && parent.paysCoreHours());
+    }
+
     /** Whether any of its levels has guaranteed cores. */
     public boolean hasGuarantees() {
         return !rules.guaranteedCores().isEmpty() || (parent != null && parent.hasGuarantees());

@@ -76,12 +76,23 @@ public record TraceLine(
         return new TraceLine(atS, runsS, time, waitedS, other);
     }
 
-    /** Its query then states what is left of its wait. Call it before the query is offered to anything. */
+    /** Its query then states what is left of its wait and its deadline. Call it before the query is offered to anything. */
     public TraceLine withWaitLeft(Estate estate) {
+        return waitedS == null ? this : withWaitLeft(estate.rulesOf(query.tenant()));
+    }
+
+    /** The same, by the rules of its tenant. */
+    public TraceLine withWaitLeft(TenantLimit rules) {
         if (waitedS == null) {
             return this;
         }
-        double leftS = estate.rulesOf(query.tenant()).maxWaitS(query) - waitedS;
-        return new TraceLine(atS, runsS, time, query.withMaxWaitS(Math.max(Query.NO_WAIT_S, leftS)));
+        Query left = query.withMaxWaitS(Math.max(Query.NO_WAIT_S, rules.maxWaitS(query) - waitedS));
+        Double withinS = rules.finishWithinS(query);
+        if (withinS != null) {
+            // With no max_wait_s, it waits for as long as its deadline allows.
+            left = (rules.maxWaitS(query) == 0 ? query : left)
+                    .withFinishWithinS(Math.max(query.durationS(), withinS - waitedS));
+        }
+        return new TraceLine(atS, runsS, time, left);
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.console.TextTable;
 import dev.tollgate.console.Wording;
 import dev.tollgate.model.CapacityView.ResourceView;
@@ -158,7 +159,10 @@ record Explanation(
             case Reasons.NO_CAPACITY -> "No placement had room at that moment. With max_wait_s it would wait for room.";
             case Reasons.NEVER_FITS -> "It would not fit on an idle estate, so waiting or a higher value cannot help.";
             case Reasons.UNREACHABLE -> "Every placement needs a site or link that gave no sign of life.";
-            case Reasons.OVER_BUDGET -> "Every placement that fits has a transfer bill above max_usd.";
+            case Reasons.OVER_BUDGET ->
+                rejection.blockedBy().stream().anyMatch(blocker -> BillingPeriod.of(blocker.resource()) != null)
+                        ? "It needs more than is left of a budget that the operator has set."
+                        : "Every placement that fits has a transfer bill above its max_usd, or its tenant's max_query_usd.";
             case Reasons.OVER_QUOTA -> "It would take its tenant past a limit that the operator has set.";
             case Reasons.CANCELLED -> "Its ID was cancelled before it was decided.";
             default -> rejection.retryable() ? "A later attempt may succeed." : "A later attempt would fail too.";

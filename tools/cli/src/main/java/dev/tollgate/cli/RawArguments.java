@@ -1,5 +1,8 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.model.InvalidInputException;
+import java.nio.charset.CharacterCodingException;
+import java.nio.ByteBuffer;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -14,6 +17,38 @@ final class RawArguments {
     private static final Path COMMAND_LINE = Path.of("/proc/self/cmdline");
 
     private RawArguments() {}
+
+    /** With no locale, as under cron, a name that is not ASCII would match nothing. So what the locale could not decode is read as UTF-8. */
+    static String[] decoded(String[] args) throws IOException {
+        return Arrays.stream(args).noneMatch(RawArguments::isGarbled) ? args : decoded(args, of(List.of(args)));
+    }
+
+    static String[] decoded(String[] args, List<byte[]> bytes) {
+        // The command of `run` is handed on as bytes, so it need not be text.
+        int own = args[0].equals("run") ? List.of(args).indexOf("--") : args.length;
+        String[] decoded = args.clone();
+        for (int index = 0; index < args.length; index++) {
+            if (isGarbled(args[index])) {
+                try {
+                    decoded[index] = StandardCharsets.UTF_8
+                            .newDecoder()
+                            .decode(ByteBuffer.wrap(bytes.get(index)))
+                            .toString();
+                } catch (CharacterCodingException notText) {
+                    if (index < own) {
+                        throw new InvalidInputException(
+                                "",
+                                "Argument " + (index + 1) + " is not UTF-8, nor text of this locale. Set LC_ALL to its encoding.");
+                    }
+                }
+            }
+        }
+        return decoded;
+    }
+
+    private static boolean isGarbled(String word) {
+        return word.indexOf('\uFFFD') >= 0;
+    }
 
     /** The bytes of some arguments, which are in their order. Other systems than Linux give the JVM UTF-8. */
     static List<byte[]> of(List<String> wanted) throws IOException {

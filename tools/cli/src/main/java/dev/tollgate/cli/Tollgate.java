@@ -1,5 +1,7 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.model.InvalidInputException;
+import java.io.IOException;
 import dev.tollgate.console.ParentProcess;
 import dev.tollgate.console.Testbed;
 import java.util.List;
@@ -63,7 +65,10 @@ public final class Tollgate {
             System.exit(
                     args.length == 0
                             ? commandLine().execute("--help")
-                            : commandLineFor(args[0]).execute(args));
+                            : commandLineFor(args[0]).execute(RawArguments.decoded(args)));
+        } catch (InvalidInputException | IOException badArguments) {
+            System.err.println("tollgate: " + badArguments.getMessage());
+            System.exit(CommandLine.ExitCode.USAGE);
         } catch (OutOfMemoryError full) {
             System.exit(Failures.ofMemory(full));
         }

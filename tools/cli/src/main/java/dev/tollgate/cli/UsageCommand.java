@@ -1,5 +1,10 @@
 package dev.tollgate.cli;
 
+import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.model.Topology;
+import dev.tollgate.model.Event;
+import java.util.stream.Stream;
+import java.util.function.Consumer;
 import static dev.tollgate.client.BlockingClient.await;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -76,6 +81,7 @@ final class UsageCommand extends ClientCommand {
 
     private final Usage dated = new Usage();
     private final Usage undated = new Usage();
+    private final UsageEras eras = new UsageEras();
 
     UsageCommand() {
         super(30);
@@ -97,20 +103,34 @@ final class UsageCommand extends ClientCommand {
         Instant start;
         Instant end;
         Map<String, Double> prices = Chargeback.corePrices(corePrices);
-        String groups = URLEncoder.encode(
-                String.join(",", Chargeback.needs(by, !corePrices.isEmpty())), StandardCharsets.UTF_8);
+        String groups = groups(by);
         Chargeback chargeback;
         try (TollgateClient client = connect()) {
             CellHistories cells = new CellHistories(client, range.leftOut, err());
             end = range.end(cells.now());
             start = range.start(Instant.EPOCH, end);
-            String path = "/v1/usage?from=" + start + "&to=" + end + "&by=" + groups + "&limit=" + PAGE_ROWS + "&cell=";
+            Topology topology = await(client.topology()).topology();
+            String path = path(start, end, groups);
             Map<String, CompletableFuture<Usage.Page>> firstPages = new HashMap<>();
             cells.forEachCell(
                     cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
-                    cell -> addPages(client, path + cell.name(), requireNonNull(firstPages.get(cell.name()))));
-            chargeback = new Chargeback(dated, await(client.topology()).topology(), prices)
+                    cell -> {
+                        String ofCell = path + cell.name();
+                        Usage.Page first = awaitPage(client, ofCell, requireNonNull(firstPages.get(cell.name())));
+                        Consumer<Usage.Page> sums = page -> page.addTo(dated, undated);
+                        if (by.contains(Chargeback.DEPARTMENT)) {
+                            sums = sums.andThen(readEras(client, cell.name(), first.parents(), end, topology));
+                        }
+                        readPages(client, ofCell, first, sums);
+                    });
+            chargeback = new Chargeback(dated, eras.dated(), topology, prices)
                     .withSpareAt(requireNonNullElse(spareShare, 1.0));
+        }
+        if (by.stream().anyMatch(one -> one.startsWith("label"))
+                && Stream.of(dated, undated)
+                        .allMatch(usage -> usage.rows(Grouping.LABEL).isEmpty()
+                                && usage.rows(Grouping.LABEL_SITE).isEmpty())) {
+            err().line("No query in this range has that label. Check its key.");
         }
         String text = text(chargeback, start, end);
         if (file == null) {
@@ -126,20 +146,53 @@ final class UsageCommand extends ClientCommand {
         return client.request("GET", path, null, Usage.Page.class);
     }
 
-    private void addPages(TollgateClient client, String path, CompletableFuture<Usage.Page> first) {
-        Usage.Page page = awaitPage(client, path, first);
-        add(page);
+    private String groups(List<String> wanted) {
+        return URLEncoder.encode(String.join(",", Chargeback.needs(wanted, !corePrices.isEmpty())), StandardCharsets.UTF_8);
+    }
+
+    private static String path(Instant start, Instant end, String groups) {
+        return "/v1/usage?from=" + start + "&to=" + end + "&by=" + groups + "&limit=" + PAGE_ROWS + "&cell=";
+    }
+
+    /** If parents changed within the range, this asks for each part of it. Otherwise it returns what takes the whole range's pages. */
+    private Consumer<Usage.Page> readEras(
+            TollgateClient client, String cell, @Nullable List<Usage.Parents> changes, Instant end, Topology today) {
+        if (changes == null) {
+            err().line("The leader of " + cell + " runs an earlier release, so its usage goes by today's parents.");
+            return eras.under(today);
+        }
+        if (changes.size() == 1) {
+            return eras.under(topologyOf(client, cell, changes.get(0)));
+        }
+        for (int part = 0; part < changes.size(); part++) {
+            Instant from = Instant.ofEpochMilli(changes.get(part).fromMs());
+            Instant to = part + 1 < changes.size() ? Instant.ofEpochMilli(changes.get(part + 1).fromMs()) : end;
+            String path = path(from, to, groups(List.of(Chargeback.DEPARTMENT))) + cell;
+            readPages(
+                    client,
+                    path,
+                    awaitPage(client, path, ask(client, path)),
+                    eras.under(topologyOf(client, cell, changes.get(part))));
+        }
+        return page -> {};
+    }
+
+    private static Topology topologyOf(TollgateClient client, String cell, Usage.Parents parents) {
+        Event event = await(client.events(cell, parents.seq() - 1, 1)).get(0);
+        return ((Event.Amend) event).charter().topology();
+    }
+
+    private void readPages(TollgateClient client, String path, Usage.Page first, Consumer<Usage.Page> each) {
+        Usage.Page page = first;
+        each.accept(page);
         while (page.next() != null) {
             String next = path + "&cursor=" + page.next();
             page = awaitPage(client, next, ask(client, next));
-            add(page);
+            each.accept(page);
         }
     }
 
-    private void add(Usage.Page page) {
-        page.rows().forEach(dated::add);
-        requireNonNullElse(page.undated(), List.<UsageRow>of()).forEach(undated::add);
-    }
+    
 
     /** A replica with a new disk needs a while for a long history. */
     private Usage.Page awaitPage(TollgateClient client, String path, CompletableFuture<Usage.Page> asked) {
@@ -161,12 +214,12 @@ final class UsageCommand extends ClientCommand {
         if (json) {
             List<UsageRow> withoutDate = by.stream()
                     .distinct()
-                    .flatMap(one -> chargeback.of(undated).rows(one).stream())
+                    .flatMap(one -> chargeback.of(undated, eras.undated()).rows(one).stream())
                     .toList();
             return Json.text(new Document(start, end, range.leftOut, rowsOf(tables), withoutDate)) + "\n";
         }
         for (String one : by) {
-            List<UsageRow> rows = chargeback.of(undated).rows(one).stream()
+            List<UsageRow> rows = chargeback.of(undated, eras.undated()).rows(one).stream()
                     .map(row -> row.as(one + UNDATED, row.tenant()))
                     .toList();
             if (!rows.isEmpty()) {

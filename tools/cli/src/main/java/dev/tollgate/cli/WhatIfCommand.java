@@ -209,7 +209,7 @@ final class WhatIfCommand implements Callable<Integer> {
         }
         for (var stock : resources.entrySet()) {
             Matcher names = match("--resource", stock.getKey(), STOCK, "fra/memory_gb=512");
-            after = after.withResource(names.group(1), names.group(2), stock.getValue());
+            after = after.withResource(names.group(1), knownResource(names.group(2), after), stock.getValue());
         }
         for (var link : gbps.entrySet()) {
             Matcher ends = match("--gbps", link.getKey(), LINK, "fra,ams=80");
@@ -262,6 +262,14 @@ final class WhatIfCommand implements Callable<Integer> {
                     known("--" + field.replace('_', '-'), tenant.getKey(), after, lines), field, tenant.getValue());
         }
         return after;
+    }
+
+    private static String knownResource(String name, ReportScenario scenario) {
+        if (scenario.topology().sites().stream().noneMatch(site -> site.resources().containsKey(name))) {
+            throw new InvalidInputException(
+                    "--resource", "names '" + name + "', which no site has. Check it, or add it in a file for --edited.");
+        }
+        return name;
     }
 
     /** A misspelt name would seem to show that the quota does not matter. */

@@ -112,11 +112,13 @@ final class Lane implements Watcher {
             decided(admit.decision(), admit.billedUsd());
         } else if (event instanceof Event.Reject reject) {
             decided(reject.decision(), 0);
+        } else if (event instanceof Event.Preempt stop) {
+            note(all -> all.preempted(stop));
         } else if (event instanceof Event.Release release) {
             running--;
             successions.released(release.id());
             exposed.remove(release.id());
-            note(all -> all.released(release.id()));
+            note(all -> all.released(release));
             if (release.cause() == Lease.State.EXPIRED && !outages.any()) {
                 note(all -> all.tally().addLostLease());
             }

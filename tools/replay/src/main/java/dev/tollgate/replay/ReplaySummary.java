@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param leasesLost leases that ran out under a running query whose client lived
  * @param interrupted running queries that were stopped, since a site or link of their placement, or their client's site, was down
  * @param fromLostSites queries that are in no other figure, since their client's site was down
- * @param timeliness null if no query has a deadline
+ * @param timeliness null if no query has a deadline, is preemptible or was cut short
  */
 public record ReplaySummary(
         long queries,
@@ -77,7 +77,7 @@ public record ReplaySummary(
             return "The trace has no queries.%n".formatted();
         }
         String rare = (delayed == 0 ? "" : "delayed   %13$,d queries by over 2 s, and by %14$,.1f s on average%n")
-                + (leasesLost == 0 ? "" : "lost      %10$,d leases, which could not be renewed in time%n")
+                + (leasesLost == 0 ? "" : "lost      %10$,d leases, which ran out while their queries ran%n")
                 + (interrupted == 0 ? "" : "stopped   %11$,d running queries whose placement or client was down%n")
                 + (fromLostSites == 0 ? "" : "left out  %12$,d queries of sites that were down%n");
         return String.format(

@@ -15,11 +15,24 @@ public final class Usage {
      *
      * @param next the cursor of the next page, or null if there is none
      * @param undated what nobody can date, which {@code rows} leave out. Null if there is none.
+     * @param parents on the first page, those in force at the range's start, and each change within it. A release before 0.7.0
+     *     gives none.
      */
     public record Page(
             List<UsageRow> rows,
             @Nullable String next,
-            @Nullable List<UsageRow> undated) {}
+            @Nullable List<UsageRow> undated,
+            @Nullable List<Parents> parents) {
+        public void addTo(Usage datedSums, Usage undatedSums) {
+            rows.forEach(datedSums::add);
+            if (undated != null) {
+                undated.forEach(undatedSums::add);
+            }
+        }
+    }
+
+    /** From that time on, tenants have the parents that the {@code topology} event with that seq gives them. A stored format. */
+    public record Parents(long seq, long fromMs) {}
 
     private final Map<Account.Key, UsageRow> rows = new HashMap<>();
 

@@ -1,5 +1,9 @@
 package dev.tollgate.replica.activity;
 
+import dev.tollgate.ledger.EventDates;
+import dev.tollgate.model.DateCorrection;
+import java.util.function.LongUnaryOperator;
+import java.util.Collection;
 import static dev.tollgate.model.ActivityView.OTHER_TENANTS;
 import static dev.tollgate.model.ActivityView.SLOTS;
 import static dev.tollgate.model.ActivityView.SLOT_MS;
@@ -97,17 +101,27 @@ public final class Activity implements History {
     private long sinceMs;
     private long lastBatchMs;
     private boolean heldLeases;
+    private volatile List<DateCorrection> corrections;
+
+    /** The events after this one are counted apart, since a correction of dates may begin there. */
+    private long stretchSeq;
+
+    /** Of the first event since {@link #sinceMs}. */
+    private long sinceSeq = TenantDay.SETTLED;
 
     /** Without a stored copy that fits the ledger, the day starts anew, with the queries that are running. */
     public Activity(Snapshot ledger, @Nullable Stored stored, History history) {
         this.history = history;
         listedTenants = listedIn(ledger.charter());
         lastSeq = ledger.lastSeq();
+        stretchSeq = lastSeq;
+        EventDates dates = ledger.log().eventDates();
+        corrections = dates == null ? List.of() : dates.chronology().dateCorrections();
         String cell = ledger.charter().cells().get(ledger.cell()).name();
         if (stored != null && stored.lastSeq == lastSeq) {
             sinceMs = stored.sinceMs;
             lastBatchMs = stored.lastBatchMs;
-            stored.tenants.forEach(day -> tenants.put(day.tenant(), new TenantDay(day)));
+            stored.tenants.forEach(day -> tenants.put(day.tenant(), open(day)));
             countUnlisted();
             stored.running.forEach(this::hold);
             incidents = new Incidents(cell, stored.incidents);
@@ -173,19 +187,46 @@ public final class Activity implements History {
         count(event);
     }
 
-    /** Slots cannot be taken apart again, so after a correction of dates the record begins anew. */
+    /** The ledger calls it at each break in the log's dates, and a correction covers all the events between two breaks. */
     @Override
     public synchronized void redated(Chronology before, Chronology after) {
-        List<Chronology.Period> outages = after.outages();
-        if (!after.dateCorrections().equals(before.dateCorrections())) {
-            sinceMs = UNKNOWN_TIME;
-        } else if (!outages.equals(before.outages()) && !outages.isEmpty()) {
-            skip(outages.get(outages.size() - 1));
+        corrections = after.dateCorrections();
+        LongUnaryOperator movedMs = seq -> DateCorrection.byMs(after.dateCorrections(), seq)
+                - DateCorrection.byMs(before.dateCorrections(), seq);
+        long laterMs = movedMs.applyAsLong(lastSeq);
+        if (!corrections.equals(before.dateCorrections())) {
+            sinceMs += sinceMs == UNKNOWN_TIME ? 0 : movedMs.applyAsLong(sinceSeq);
+            tenants.values().forEach(day -> {
+                day.accrue(lastBatchMs);
+                day.redate(movedMs);
+            });
+        }
+        stretchSeq = lastSeq;
+        tenants.values().forEach(day -> day.beginStretch(stretchSeq, laterMs == 0 ? lastBatchMs : 0));
+        for (Chronology.Period outage : after.outages()) {
+            if (!before.outages().contains(outage)) {
+                skip(outage, laterMs);
+            }
         }
     }
 
-    /** As in usage reports, each query counts only until its lease has run out. */
-    private void skip(Chronology.Period outage) {
+    /**
+     * As in usage reports, each query counts only until its lease has run out.
+     *
+     * @param jumpedMs the last part of the outage, over which a correction has just moved the counts
+     */
+    private void skip(Chronology.Period outage, long jumpedMs) {
+        if (jumpedMs > 0) {
+            running.after(Long.MIN_VALUE)
+                    .filter(query -> query.timeMs <= outage.fromMs())
+                    .forEach(query -> dayOf(query)
+                            .countHeld(
+                                    Math.max(outage.fromMs(), outage.toMs() - jumpedMs),
+                                    Math.min(outage.toMs(), outage.fromMs() + query.leaseMs),
+                                    query.millicores,
+                                    query.kbps));
+            return;
+        }
         List<Running> lapsed = running.after(Long.MIN_VALUE)
                 .filter(query -> outage.fromMs() + query.leaseMs < outage.toMs())
                 .sorted(Comparator.comparingLong(Running::leaseMs))
@@ -294,14 +335,20 @@ public final class Activity implements History {
         return () -> running.after(seq).iterator();
     }
 
+    /** The event at its true date, as far as that is known. */
+    Event corrected(Event event) {
+        return DateCorrection.apply(corrections, event);
+    }
+
     /** The stretches of the history that hold all the refusals which may match, the latest first. They may overlap. */
     List<Span> refusalSpans(QueryFilter filter) {
-        long firstSlot = filter.from() == null ? Long.MIN_VALUE : filter.from().toEpochMilli() / SLOT_MS;
+        // A correction moves counts by whole slots, so they may be one slot early.
+        long firstSlot = filter.from() == null ? Long.MIN_VALUE : filter.from().toEpochMilli() / SLOT_MS - 1;
         long lastSlot = filter.to() == null ? Long.MAX_VALUE : filter.to().toEpochMilli() / SLOT_MS;
         Map<Long, Span> bySlot = new TreeMap<>();
         for (TenantDay live :
                 days(name -> filter.tenant() == null || name.equals(filter.tenant()) || name.equals(OTHER_TENANTS))) {
-            for (TenantDay.Slot slot : copy(live).slots()) {
+            for (TenantDay.Slot slot : slotsOf(live)) {
                 if (slot.number < firstSlot || slot.number > lastSlot) {
                     continue;
                 }
@@ -330,11 +377,22 @@ public final class Activity implements History {
         return day.copy();
     }
 
+    private synchronized Collection<TenantDay.Slot> slotsOf(TenantDay day) {
+        return day.slots().values();
+    }
+
+    private TenantDay open(TenantDay.Stored stored) {
+        TenantDay day = new TenantDay(stored);
+        day.beginStretch(stretchSeq, 0);
+        return day;
+    }
+
     /** The record begins with the first time that the log tells. */
     private void moveTo(long nowMs) {
         if (sinceMs == UNKNOWN_TIME) {
             sinceMs = nowMs;
-            tenants.replaceAll((tenant, day) -> new TenantDay(new TenantDay.Stored(tenant, nowMs, List.of())));
+            sinceSeq = stretchSeq + 1;
+            tenants.replaceAll((tenant, day) -> open(new TenantDay.Stored(tenant, nowMs, List.of())));
             running.after(Long.MIN_VALUE).forEach(query -> dayOf(query).hold(1, query.millicores, query.kbps));
         }
     }
@@ -370,7 +428,7 @@ public final class Activity implements History {
     private TenantDay day(String tenant) {
         return tenants.computeIfAbsent(tenant, name -> {
             unlistedTenants += isUnlisted(name) ? 1 : 0;
-            return new TenantDay(new TenantDay.Stored(name, 0, List.of()));
+            return open(new TenantDay.Stored(name, 0, List.of()));
         });
     }
 

@@ -94,7 +94,7 @@ public final class QueryLister {
                 atOnce = Math.min(EVENTS_AT_ONCE, 2 * atOnce);
                 position = first;
                 for (int index = page.size() - 1; index >= 0 && items.size() < request.limit(); index--) {
-                    if (page.get(index) instanceof Event.Reject reject
+                    if (activity.corrected(page.get(index)) instanceof Event.Reject reject
                             && reject.query() != null
                             && request.filter().matches(reject.query(), reject.decision(), reject.time())) {
                         items.add(new Answer.Listed.Item(

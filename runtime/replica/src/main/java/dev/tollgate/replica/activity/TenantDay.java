@@ -1,5 +1,8 @@
 package dev.tollgate.replica.activity;
 
+import java.util.function.LongUnaryOperator;
+import java.util.NavigableMap;
+import java.util.ArrayList;
 import static dev.tollgate.model.ActivityView.SLOTS;
 import static dev.tollgate.model.ActivityView.SLOT_MS;
 
@@ -20,27 +23,64 @@ final class TenantDay {
         public double kbpsMs;
         public Map<String, Refusals> refusals = Map.of();
 
-        Slot copy() {
-            Slot copy = new Slot();
-            copy.number = number;
-            copy.admitted = admitted;
-            copy.usd = usd;
-            copy.millicoreMs = millicoreMs;
-            copy.kbpsMs = kbpsMs;
-            copy.refusals = Map.copyOf(refusals);
-            return copy;
+        static Slot numbered(long number) {
+            Slot slot = new Slot();
+            slot.number = number;
+            return slot;
+        }
+
+        void add(Slot more) {
+            admitted += more.admitted;
+            usd += more.usd;
+            millicoreMs += more.millicoreMs;
+            kbpsMs += more.kbpsMs;
+            more.refusals.forEach(this::add);
+        }
+
+        void add(String reason, Refusals more) {
+            if (!(refusals instanceof TreeMap)) {
+                refusals = new TreeMap<>(refusals);
+            }
+            refusals.merge(reason, more, Refusals::plus);
         }
     }
 
     /** Those of one reason. The seqs say where in the history to look for them. */
-    record Refusals(long count, long firstSeq, long lastSeq) {}
+    record Refusals(long count, long firstSeq, long lastSeq) {
+        Refusals plus(Refusals more) {
+            return new Refusals(count + more.count, Math.min(firstSeq, more.firstSeq), Math.max(lastSeq, more.lastSeq));
+        }
+    }
 
     /** What is held is not stored, since it follows from the running queries. */
     record Stored(String tenant, long accruedAtMs, List<Slot> slots) {}
 
+    /** The counts of the events after that one, up to the next stretch. A correction of dates moves a stretch as a whole. */
+    private static final class Stretch {
+        final long afterSeq;
+        TreeMap<Long, Slot> slots = new TreeMap<>();
+
+        Stretch(long afterSeq) {
+            this.afterSeq = afterSeq;
+        }
+
+        void add(Slot counts, long number) {
+            slots.computeIfAbsent(number, Slot::numbered).add(counts);
+        }
+    }
+
+    /** Stands for the start of counts that no correction can tell apart any more. */
+    static final long SETTLED = -1;
+
+    /** Each election begins one, and a cell learns the date within a few. */
+    private static final int MOST_STRETCHES = 16;
+
     final String tenant;
-    private final TreeMap<Long, Slot> slots = new TreeMap<>();
-    private Slot latest = new Slot();
+
+    /** The first is {@link #SETTLED}, and the last takes the new counts. */
+    private final List<Stretch> stretches = new ArrayList<>(List.of(new Stretch(SETTLED)));
+
+    private Slot latest = Slot.numbered(-1);
     private long accruedAtMs;
     private long running;
     private long millicores;
@@ -49,13 +89,36 @@ final class TenantDay {
     TenantDay(Stored stored) {
         tenant = stored.tenant;
         accruedAtMs = stored.accruedAtMs;
-        stored.slots.forEach(slot -> slots.put(slot.number, slot));
-        latest.number = -1;
+        stored.slots.forEach(slot -> stretches.get(0).slots.put(slot.number, slot));
+    }
+
+    /** Keeps the counts of later events apart. What is held is first counted until that time. */
+    void beginStretch(long afterSeq, long timeMs) {
+        accrue(Math.max(accruedAtMs, timeMs));
+        stretches.removeIf(stretch -> stretch.afterSeq != SETTLED && stretch.slots.isEmpty());
+        if (stretches.size() > MOST_STRETCHES) {
+            stretches.remove(1).slots.forEach((number, slot) -> stretches.get(0).add(slot, number));
+        }
+        stretches.add(new Stretch(afterSeq));
+        latest = Slot.numbered(-1);
+    }
+
+    /** Moves each stretch by whole slots, as its first event has moved. */
+    void redate(LongUnaryOperator movedMsBySeq) {
+        for (Stretch stretch : stretches.subList(1, stretches.size())) {
+            long byMs = movedMsBySeq.applyAsLong(stretch.afterSeq + 1);
+            if (byMs != 0) {
+                TreeMap<Long, Slot> old = stretch.slots;
+                stretch.slots = new TreeMap<>();
+                old.forEach((number, slot) -> stretch.add(slot, number + Math.floorDiv(byMs, SLOT_MS)));
+                accruedAtMs += stretch == current() ? byMs : 0;
+            }
+        }
+        latest = Slot.numbered(-1);
     }
 
     Stored stored() {
-        return new Stored(
-                tenant, accruedAtMs, slots.values().stream().map(Slot::copy).toList());
+        return new Stored(tenant, accruedAtMs, List.copyOf(slots().values()));
     }
 
     TenantDay copy() {
@@ -78,15 +141,21 @@ final class TenantDay {
 
     /** Counts what has been held since the last call. A clock that goes back counts nothing. */
     void accrue(long nowMs) {
-        long from = Math.max(accruedAtMs, nowMs - SLOTS * SLOT_MS);
-        while (running > 0 && from < nowMs) {
-            Slot slot = slotAt(from);
-            long until = Math.min(nowMs, (slot.number + 1) * SLOT_MS);
-            slot.millicoreMs += (double) millicores * (until - from);
-            slot.kbpsMs += (double) kbps * (until - from);
-            from = until;
+        if (running > 0) {
+            countHeld(accruedAtMs, nowMs, millicores, kbps);
         }
         accruedAtMs = nowMs;
+    }
+
+    void countHeld(long fromMs, long toMs, long heldMillicores, long heldKbps) {
+        long from = Math.max(fromMs, toMs - SLOTS * SLOT_MS);
+        while (from < toMs) {
+            Slot slot = slotAt(from);
+            long until = Math.min(toMs, (slot.number + 1) * SLOT_MS);
+            slot.millicoreMs += (double) heldMillicores * (until - from);
+            slot.kbpsMs += (double) heldKbps * (until - from);
+            from = until;
+        }
     }
 
     void admitted(long nowMs, double usd) {
@@ -100,27 +169,24 @@ final class TenantDay {
     }
 
     void refused(long nowMs, String reason, long seq) {
-        Slot slot = slotAt(nowMs);
-        if (!(slot.refusals instanceof TreeMap)) {
-            slot.refusals = new TreeMap<>(slot.refusals);
-        }
-        Refusals before = slot.refusals.get(reason);
-        slot.refusals.put(
-                reason,
-                before == null ? new Refusals(1, seq, seq) : new Refusals(before.count + 1, before.firstSeq, seq));
+        slotAt(nowMs).add(reason, new Refusals(1, seq, seq));
     }
 
     /** Drops the slots that are over a day from this one, either way. Returns whether nothing is left to tell. */
     boolean forgetFarFrom(long slot) {
-        slots.headMap(slot - SLOTS).clear();
-        slots.tailMap(slot + SLOTS).clear();
-        latest = new Slot();
-        latest.number = -1;
-        return slots.isEmpty() && running == 0;
+        for (Stretch stretch : stretches) {
+            stretch.slots.headMap(slot - SLOTS).clear();
+            stretch.slots.tailMap(slot + SLOTS).clear();
+        }
+        latest = Slot.numbered(-1);
+        return running == 0 && stretches.stream().allMatch(stretch -> stretch.slots.isEmpty());
     }
 
-    Collection<Slot> slots() {
-        return slots.values();
+    /** A copy, with the stretches added up. */
+    NavigableMap<Long, Slot> slots() {
+        Stretch all = new Stretch(SETTLED);
+        stretches.forEach(stretch -> stretch.slots.forEach((number, slot) -> all.add(slot, number)));
+        return all.slots;
     }
 
     /** It adds its own counts to the two arrays, which are by slot from {@code first}. */
@@ -130,7 +196,7 @@ final class TenantDay {
         Map<String, Long> byReason = new TreeMap<>();
         long admissions = 0;
         double usd = 0;
-        for (Slot slot : slots.subMap(first, first + SLOTS).values()) {
+        for (Slot slot : slots().subMap(first, first + SLOTS).values()) {
             int index = (int) (slot.number - first);
             long elapsedMs = nowMs - slot.number * SLOT_MS;
             long lengthMs = elapsedMs > 0 ? Math.min(SLOT_MS, elapsedMs) : SLOT_MS;
@@ -151,9 +217,12 @@ final class TenantDay {
     private Slot slotAt(long timeMs) {
         long number = timeMs / SLOT_MS;
         if (latest.number != number) {
-            latest = slots.computeIfAbsent(number, absent -> new Slot());
-            latest.number = number;
+            latest = current().slots.computeIfAbsent(number, Slot::numbered);
         }
         return latest;
+    }
+
+    private Stretch current() {
+        return stretches.get(stretches.size() - 1);
     }
 }

@@ -216,15 +216,43 @@ class ActivityTest {
     }
 
     @Test
-    void theDayBeginsAnewOnceItsDatesProveWrong() {
+    void countsMoveToTheirTrueDates() {
         apply(new Entry.TimeStated(true, 0, null, false, List.of(), List.of()));
         admit("q", "a");
         nowMs += 5 * HOUR_MS;
         apply(new Entry.TimeStated(false, 5 * HOUR_MS, null, true, List.of(), List.of()));
 
         assertThat(view().recordedSince()).isEqualTo(Instant.ofEpochMilli(nowMs));
-        assertThat(view().admitted()).containsOnly(0);
+        assertThat(LongStream.of(view().admitted()).sum()).isEqualTo(1);
+        assertThat(view().admitted()[SLOTS - 1]).isEqualTo(1);
         assertThat(view().tenants()).extracting(ActivityView.TenantUse::running).containsExactly(1L);
+    }
+
+    @Test
+    void aCorrectionAfterAnOutageLosesNoRefusalAndMovesOnlyTheMisdated() {
+        apply(new Entry.TimeStated(true, 0, null, true, List.of(), List.of()));
+        refuse("before", "a", "congested");
+        admit("q", "a");
+        nowMs += 1000;
+        apply(new Entry.TimeStated(true, 0, null, false, List.of(), List.of()));
+        refuse("misdated", "a", "congested");
+        nowMs += 5 * HOUR_MS;
+        apply(new Entry.TimeStated(false, 5 * HOUR_MS, null, true, List.of(), List.of()));
+        refuse("after", "a", "congested");
+
+        Instant lately = Instant.ofEpochMilli(nowMs - HOUR_MS);
+        for (int restarts = 0; restarts < 2; restarts++) {
+            assertThat(listAll(new QueryFilter(State.REFUSED, "", null, null, null, null, null)))
+                    .containsExactly("after", "misdated", "before");
+            assertThat(listAll(new QueryFilter(State.REFUSED, "", null, null, null, lately, null)))
+                    .containsExactly("after", "misdated");
+            assertThat(view().refused()[SLOTS - 1]).isEqualTo(2);
+            assertThat(view().refused()[SLOTS - 1 - 60]).isEqualTo(1);
+            assertThat(view().admitted()[SLOTS - 1 - 60]).isEqualTo(1);
+            assertThat(view().tenants().get(0).meanMillicores()[SLOTS - 1 - 60]).isPositive();
+            assertThat(view().tenants().get(0).meanMillicores()[SLOTS - 1 - 30]).isZero();
+            restart(true);
+        }
     }
 
     private void admit(String id, String tenant) {

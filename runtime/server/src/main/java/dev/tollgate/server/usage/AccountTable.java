@@ -1,5 +1,7 @@
 package dev.tollgate.server.usage;
 
+import dev.tollgate.ledger.usage.Usage;
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -45,6 +47,9 @@ final class AccountTable implements AutoCloseable {
 
     /** It follows every grouping's first byte. */
     private static final byte BLOCKS = Byte.MAX_VALUE;
+
+    /** It follows {@link #BLOCKS}, since keys are compared without their signs. */
+    private static final byte PARENTS = Byte.MIN_VALUE;
 
     /** The hash of its last event tells whether it is of this history. */
     record Block(Meter.Mark end, int lastEventHash) {
@@ -103,12 +108,25 @@ final class AccountTable implements AutoCloseable {
         return found() && cursor.key()[0] != BLOCKS ? nameAtCursor() : null;
     }
 
+    /** Every change of parents up to that event, in order. */
+    List<Usage.Parents> parentsUpTo(long seq) {
+        List<Usage.Parents> all = new ArrayList<>();
+        for (cursor.seek(new byte[] {PARENTS}); found(); cursor.next()) {
+            all.add(Binary.decode(cursor.value(), Usage.Parents.class));
+        }
+        all.removeIf(parents -> parents.seq() > seq);
+        return all;
+    }
+
     /** All or nothing. It is not synced, since a block that is lost is made again. */
-    void append(Block block, Map<Account.Key, Account> changed) {
+    void append(Block block, Map<Account.Key, Account> changed, List<Usage.Parents> newParents) {
         try (WriteBatch batch = new WriteBatch();
                 WriteOptions unsynced = new WriteOptions()) {
             for (Map.Entry<Account.Key, Account> account : changed.entrySet()) {
                 batch.put(accountKey(name(account.getKey()), block.end.seq()), Binary.encode(account.getValue()));
+            }
+            for (Usage.Parents parents : newParents) {
+                batch.put(accountKey(new byte[] {PARENTS}, parents.seq()), Binary.encode(parents));
             }
             batch.put(blockKey(block.end.timeMs(), block.end.seq()), Binary.encode(block));
             db.write(unsynced, batch);

@@ -1,5 +1,6 @@
 package dev.tollgate.server.usage;
 
+import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.ledger.usage.Account;
 import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Grouping;
@@ -36,12 +37,12 @@ record Report(List<Totals> edges, Chronology chronology) {
      * @param heldUntilMs until when the cores that are still held count. That is earlier only if the history has ended for good.
      */
     record Totals(
-            long timeMs, long heldUntilMs, AccountTable table, long blockSeq, NavigableMap<byte[], Account> changed) {
+            long timeMs, long heldUntilMs, AccountTable table, long blockSeq, NavigableMap<byte[], Account> changed, List<Usage.Parents> newParents) {
         static Totals of(
-                long timeMs, long heldUntilMs, AccountTable table, long blockSeq, Map<Account.Key, Account> changed) {
+                long timeMs, long heldUntilMs, AccountTable table, long blockSeq, Meter since) {
             NavigableMap<byte[], Account> byName = new TreeMap<>(Arrays::compareUnsigned);
-            changed.forEach((key, account) -> byName.put(AccountTable.name(key), account));
-            return new Totals(timeMs, heldUntilMs, table, blockSeq, byName);
+            since.accounts().forEach((key, account) -> byName.put(AccountTable.name(key), account));
+            return new Totals(timeMs, heldUntilMs, table, blockSeq, byName, since.newParents());
         }
 
         Account account(byte[] name) {
@@ -94,13 +95,13 @@ record Report(List<Totals> edges, Chronology chronology) {
                     throw new InvalidInputException(
                             "limit", "is needed, since the report is too long for one answer. Ask for pages.");
                 }
-                return page(rows, undated, groupings, new Cursor(to().timeMs, last).text());
+                return page(rows, undated, groupings, start == null, new Cursor(to().timeMs, last).text());
             }
             last = AccountTable.key(name);
             sumOfEveryOtherPart(0, name, last).ifPresent(rows::add);
             sumOfEveryOtherPart(1, name, last).ifPresent(undated::add);
         }
-        return page(rows, undated, groupings, null);
+        return page(rows, undated, groupings, start == null, null);
     }
 
     private Optional<UsageRow> sumOfEveryOtherPart(int first, byte[] name, Account.Key key) {
@@ -117,9 +118,24 @@ record Report(List<Totals> edges, Chronology chronology) {
         return Optional.ofNullable(sum);
     }
 
-    private static Usage.Page page(
-            List<UsageRow> rows, List<UsageRow> undated, List<Breakdown> groupings, @Nullable String next) {
-        return new Usage.Page(sorted(rows, groupings), next, undated.isEmpty() ? null : sorted(undated, groupings));
+    private Usage.Page page(
+            List<UsageRow> rows, List<UsageRow> undated, List<Breakdown> groupings, boolean first, @Nullable String next) {
+        return new Usage.Page(sorted(rows, groupings), next, undated.isEmpty() ? null : sorted(undated, groupings), first ? parents() : null);
+    }
+
+    /** Each begins later than the one before. */
+    private List<Usage.Parents> parents() {
+        List<Usage.Parents> all = new ArrayList<>(to().table.parentsUpTo(to().blockSeq));
+        all.addAll(to().newParents);
+        NavigableMap<Long, Usage.Parents> byStart = new TreeMap<>();
+        for (Usage.Parents change : all) {
+            long fromMs = Math.max(change.fromMs(), from().timeMs);
+            if (fromMs < to().timeMs) {
+                byStart.tailMap(fromMs).clear();
+                byStart.put(fromMs, new Usage.Parents(change.seq(), fromMs));
+            }
+        }
+        return List.copyOf(byStart.values());
     }
 
     /** The name of the next account of a wanted grouping. */

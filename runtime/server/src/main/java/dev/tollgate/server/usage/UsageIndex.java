@@ -46,7 +46,7 @@ public final class UsageIndex implements AutoCloseable {
      * Raise it when the meter counts differently, or the table is laid out differently. The stored blocks are then made
      * again, and also by an earlier release that a replica goes back to.
      */
-    private static final int RULES_VERSION = 4;
+    private static final int RULES_VERSION = 5;
 
     private static final int PAGE_EVENTS = 1000;
     private static final long IDLE_PAUSE_MS = 10_000;
@@ -235,9 +235,9 @@ public final class UsageIndex implements AutoCloseable {
             if (stop != Stop.BLOCK_IS_FULL) {
                 long heldUntilMs =
                         hasEnded && stop == Stop.NO_MORE_EVENTS ? meter.mark().timeMs() : timeMs;
-                return Report.Totals.of(timeMs, heldUntilMs, accounts, start.seq(), meter.accounts());
+                return Report.Totals.of(timeMs, heldUntilMs, accounts, start.seq(), meter);
             }
-            accounts.append(new AccountTable.Block(meter.mark(), eventHash(meter.mark())), meter.accounts());
+            accounts.append(new AccountTable.Block(meter.mark(), eventHash(meter.mark())), meter.accounts(), meter.newParents());
         } while (System.nanoTime() - deadlineNanos < 0);
         return null;
     }

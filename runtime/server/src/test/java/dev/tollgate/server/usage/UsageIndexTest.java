@@ -1,5 +1,6 @@
 package dev.tollgate.server.usage;
 
+import dev.tollgate.model.TenantLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -53,6 +54,29 @@ class UsageIndexTest {
     private List<Event> history = history(1);
     private int eventsRead;
     private int readsOfTheFirstEvent;
+
+    @Test
+    void aPageSaysWhichParentsWereInForceOverItsRange() {
+        history = new ArrayList<>(history);
+        for (int seq : List.of(701, 1401, 2101, 2801)) {
+            Topology plain = ((Event.Amend) history.get(seq - 1)).charter().topology();
+            List<TenantLimit> tenants = List.of(
+                    TenantLimit.named("finance").build(),
+                    TenantLimit.named("sales").weight((double) seq / 100).build(),
+                    TenantLimit.named("team").parent(seq < 2000 ? "finance" : "sales").build());
+            history.set(seq - 1, new Event.Amend(seq, at(seq + 4), ClusterConfig.found(plain.withTenants(tenants))));
+        }
+        for (int opening = 0; opening < 2; opening++) {
+            try (UsageIndex index = index()) {
+                assertThat(index.page(range(0, 5000, 0, null), AMPLE).parents())
+                        .containsExactly(parents(1, 0), parents(701, 705), parents(2101, 2105));
+                assertThat(index.page(range(1500, 2105, 0, null), AMPLE).parents()).containsExactly(parents(701, 1500));
+                assertThat(index.page(range(1500, 2106, 0, null), AMPLE).parents())
+                        .containsExactly(parents(701, 1500), parents(2101, 2105));
+                check(index, 100, 2500, 3);
+            }
+        }
+    }
 
     @Test
     void anyRangeHasTheSumsOfTheWholeHistoryAndReadsOnlyItsEdges() {
@@ -454,6 +478,10 @@ class UsageIndexTest {
             }
         }
         return events;
+    }
+
+    private static Usage.Parents parents(long seq, int fromS) {
+        return new Usage.Parents(seq, at(fromS).toEpochMilli());
     }
 
     private static Instant at(int seconds) {

@@ -1,5 +1,6 @@
 package dev.tollgate.testbed.commands;
 
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.analysis.advice.Copying;
 import dev.tollgate.analysis.querylog.CatalogFile;
 import dev.tollgate.analysis.querylog.Spelling;
@@ -112,10 +113,7 @@ final class LoadCommand extends ClientCommand {
             startS = line.atS() < TraceLine.LEAST_UNIX_TIME_S ? 0 : line.atS();
         }
         // The cluster is taken to give the wait that the query has used up.
-        Query query = line.waitedS() == null
-                ? line.query()
-                : line.query()
-                        .withMaxWaitS(Math.max(Query.NO_WAIT_S, line.query().maxWaitS() - line.waitedS()));
+        Query query = line.withWaitLeft(TenantLimit.named(TenantLimit.OTHERS).build()).query();
         return new TraceLine(line.atS() - startS, line.runsS(), line.time(), query);
     }
 

@@ -1,5 +1,7 @@
 package dev.tollgate.analysis.advice;
 
+import dev.tollgate.model.Resource;
+import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Estate;
@@ -65,8 +67,7 @@ public final class Excerpt {
 
     private Excerpt(Estate estate, boolean whole) {
         this.estate = estate;
-        hasBudgets = estate.topology().tenants().stream()
-                .anyMatch(tenant -> tenant.maxDailyUsd() != null || tenant.maxMonthlyUsd() != null);
+        hasBudgets = IntStream.range(0, estate.resourceCount()).mapToObj(estate::resource).anyMatch(Resource::isBudget);
         keepsAll = whole || hasBudgets;
         effortPerQuery = 0.6 + estate.siteCount() / 30.0;
         // Every two cells exchange news of every resource, whether or not a query comes.
@@ -210,12 +211,18 @@ public final class Excerpt {
         return Math.max(1, spanS);
     }
 
-    /** A query with a deadline may run as slowly as its planned time just allows. */
+    /**
+     * A query with a deadline may run as slowly as its planned time just allows, or wait for spare until then. Nothing bounds a
+     * preemptible one with none, so the later lulls are left to the replay, which skips them once nothing runs.
+     */
     private double longestStayS(TraceLine line) {
         Query query = line.query();
         TenantLimit rules = estate.rulesOf(query.tenant());
         Double withinS = rules.finishWithinS(query);
-        return rules.longestWaitS(query) + line.runsS() * (withinS == null ? 1 : withinS / query.durationS());
+        if (withinS == null) {
+            return estate.isPreemptible(query) ? Double.POSITIVE_INFINITY : rules.longestWaitS(query) + line.runsS();
+        }
+        return Math.max(withinS, rules.longestWaitS(query) + line.runsS() * withinS / query.durationS());
     }
 
     /**

@@ -1,5 +1,10 @@
 package dev.tollgate.analysis.querylog;
 
+import dev.tollgate.model.TenantLimit;
+import dev.tollgate.model.Lease;
+import dev.tollgate.model.Actual;
+import dev.tollgate.replay.Timeliness;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.querylog.SortedRows.Row;
@@ -42,6 +47,14 @@ public final class HistoryImport implements Closeable {
     private static final class Line {
         final List<Stage> stages = new ArrayList<>(1);
 
+        /** Of its last stage. Null while that runs. */
+        Event.@Nullable Release release;
+
+        /** What its last stage was granted above its floor. */
+        double spareCoreS;
+
+        boolean preempted;
+
         Stage last() {
             return stages.get(stages.size() - 1);
         }
@@ -51,12 +64,18 @@ public final class HistoryImport implements Closeable {
         }
     }
 
+    /** A site may tell of spare, or of a stop, this long after the release. */
+    private static final Duration LATEST_NOTE = Duration.ofMinutes(2);
+
     private static final Pattern NUMBERED_CELL = Pattern.compile("([^@]+)(@[^@:]+):(\\d+)");
 
     private final Estate estate;
     private final ReplayLag lag;
     private final SortedRows rows;
     private final Map<String, Line> running = new LinkedHashMap<>();
+
+    /** Released ones that a late note may yet concern, the oldest first. */
+    private final Map<String, Line> ended = new LinkedHashMap<>();
 
     /** The one that was released last, which the next admission may replace. */
     private @Nullable Line released;
@@ -85,10 +104,16 @@ public final class HistoryImport implements Closeable {
             admitted(admit);
         } else if (event instanceof Event.Release release) {
             addReleased();
+            addEndedBefore(release.time().minus(LATEST_NOTE));
             released = running.remove(release.id());
             if (released != null) {
+                released.release = release;
                 released.endAfter(secondsBetween(released.last().admit.time(), release.time()));
             }
+        } else if (event instanceof Event.Spare spare) {
+            withLine(spare.id(), line -> line.spareCoreS += spare.coreS());
+        } else if (event instanceof Event.Preempt stop) {
+            withLine(stop.id(), line -> line.preempted = true);
         } else if (event instanceof Event.Reject reject
                 && reject.query() != null
                 && !reject.decision().reason().equals(Reasons.CANCELLED)) {
@@ -99,9 +124,11 @@ public final class HistoryImport implements Closeable {
     /** What still runs at the end runs at least as long as planned. */
     public void endHistory(Instant end) {
         addReleased();
+        addEndedBefore(Instant.MAX);
         for (Line line : running.values()) {
             Event.Admit admit = line.last().admit;
-            line.endAfter(Math.max(admit.query().durationS(), secondsBetween(admit.time(), end)));
+            double heldS = secondsBetween(admit.time(), end);
+            line.endAfter(admit.decision().placement().floor() < 1 ? heldS : Math.max(admit.query().durationS(), heldS));
             addLine(line);
         }
         running.clear();
@@ -134,6 +161,8 @@ public final class HistoryImport implements Closeable {
         Query query = admit.query();
         if (line != null && line.last().admit.id().equals(query.replaces())) {
             released = null;
+            line.release = null;
+            line.spareCoreS = 0;
         } else {
             line = new Line();
             query = query.replaces() == null ? query : partThatWasBilled(admit);
@@ -175,8 +204,33 @@ public final class HistoryImport implements Closeable {
 
     private void addReleased() {
         if (released != null) {
-            addLine(released);
+            Event.Admit admit = released.last().admit;
+            if (admit.decision().placement().floor() < 1) {
+                ended.put(admit.id(), released);
+            } else {
+                addLine(released);
+            }
             released = null;
+        }
+    }
+
+    private void addEndedBefore(Instant time) {
+        for (Iterator<Line> lines = ended.values().iterator(); lines.hasNext(); ) {
+            Line line = lines.next();
+            if (!requireNonNull(line.release).time().isBefore(time)) {
+                return;
+            }
+            lines.remove();
+            addLine(line);
+        }
+    }
+
+    private void withLine(String id, Consumer<Line> change) {
+        Line line = released != null && released.last().admit.id().equals(id)
+                ? released
+                : running.getOrDefault(id, ended.get(id));
+        if (line != null) {
+            change.accept(line);
         }
     }
 
@@ -200,7 +254,7 @@ public final class HistoryImport implements Closeable {
             Query query = named(stage.query, ids.next(), held);
             held = query.id();
             double runsS =
-                    stages.hasNext() ? untilNextS(stage, query) + ReplaySummary.PROMPT_S : lastRunsS(stage, query);
+                    stages.hasNext() ? untilNextS(stage, query) + ReplaySummary.PROMPT_S : lastRunsS(line, query);
             add(query, stage.admit.time().plusNanos(place++), runsS, 0);
             for (Iterator<Event.Reject> refusals = stage.refusals.iterator(); refusals.hasNext(); ) {
                 Event.Reject refusal = refusals.next();
@@ -222,7 +276,52 @@ public final class HistoryImport implements Closeable {
         return Math.max(stage.heldS, answeredS);
     }
 
-    private double lastRunsS(Stage stage, Query query) {
+    /** The time that the last stage needs at full speed. One that did not get to its end needs more than it had. */
+    private double lastRunsS(Line line, Query query) {
+        double clockS = clockS(line.last(), query);
+        if (line.last().admit.decision().placement().floor() == 1) {
+            return wasCutShort(line) ? Math.max(query.durationS(), line.last().heldS + ReplaySummary.PROMPT_S) : clockS;
+        }
+        double doneS = Math.min(clockS, pacedDoneS(line, query));
+        if (wasCutShort(line) || gaveUp(line, clockS - doneS)) {
+            return Math.max(query.durationS(), doneS + ReplaySummary.PROMPT_S);
+        }
+        return line.release == null ? Math.max(query.durationS(), doneS) : doneS;
+    }
+
+    /** By the holder's own word, or else by what it was granted. */
+    private static double pacedDoneS(Line line, Query query) {
+        Event.Release release = line.release;
+        Actual actual = release == null ? null : release.actual();
+        if (actual != null && actual.fullSpeedS() != null) {
+            return actual.fullSpeedS();
+        }
+        Stage stage = line.last();
+        double floor = stage.admit.decision().placement().floor();
+        boolean ignoredSpeeds =
+                floor == 0 && line.spareCoreS == 0 && release != null && release.cause() == Lease.State.COMPLETED;
+        return ignoredSpeeds || query.cores() == 0 ? stage.heldS : floor * stage.heldS + line.spareCoreS / query.cores();
+    }
+
+    /** Whether the cluster stopped it, or its tenant's {@code max_run_s} ran out. */
+    private boolean wasCutShort(Line line) {
+        if (line.release == null || line.release.cause() == Lease.State.COMPLETED) {
+            return false;
+        }
+        Double maxRunS = estate.rulesOf(line.last().query.tenant()).maxRunS();
+        double heldS = secondsBetween(line.stages.get(0).admit.time(), line.release.time());
+        return line.preempted || (maxRunS != null && heldS >= maxRunS - ReplaySummary.PROMPT_S);
+    }
+
+    /** A holder cancels a query with no floor once that has lost too much time. */
+    private static boolean gaveUp(Line line, double lostS) {
+        return line.release != null
+                && line.release.cause() == Lease.State.CANCELLED
+                && line.last().admit.decision().placement().floor() == 0
+                && lostS > Timeliness.GRACE_S;
+    }
+
+    private double clockS(Stage stage, Query query) {
         long fromMs = stage.admit.time().toEpochMilli();
         long lapsedMs = chronology.lapsedMs(fromMs, fromMs + (long) (stage.heldS * 1e3), Chronology.leaseMs(query));
         double ownS = stage.heldS
@@ -233,10 +332,12 @@ public final class HistoryImport implements Closeable {
                 .reduce(Math.max(0, ownS), Math::max);
     }
 
-    /** A refusal that time might have cured came at the end of the query's wait. */
+    /** A refusal that time might have cured came at the end of the query's wait, or when its planned time no longer met its deadline. */
     private void addRefused(Query query, Event.Reject reject, int place, double runsS) {
-        double waitedS =
-                reject.decision().retryable() ? estate.rulesOf(query.tenant()).longestWaitS(query) : 0;
+        TenantLimit rules = estate.rulesOf(query.tenant());
+        Double withinS = rules.finishWithinS(query);
+        double slackS = withinS == null ? Double.POSITIVE_INFINITY : withinS - query.durationS();
+        double waitedS = reject.decision().retryable() ? Math.min(rules.longestWaitS(query), slackS) : 0;
         add(query, reject.time().plusNanos(place), runsS, waitedS);
     }
 

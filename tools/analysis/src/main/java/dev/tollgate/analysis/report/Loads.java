@@ -1,5 +1,7 @@
 package dev.tollgate.analysis.report;
 
+import dev.tollgate.model.Query;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
@@ -39,6 +41,9 @@ final class Loads {
                     add(wanted, period.budgetName(level.name()), line, atS, Math.round(billedUsd * 1e6));
                 }
             }
+            if (level.maxDailyCoreHours() != null) {
+                wantCoreHours(line, CoreHours.budgetName(level.name()), atS);
+            }
         }
     }
 
@@ -60,7 +65,22 @@ final class Loads {
     }
 
     void refused(TraceLine line, String resource, long needed, double atS) {
-        add(wanted, resource, line, atS, needed);
+        if (CoreHours.isBudget(resource)) {
+            wantCoreHours(line, resource, atS);
+        } else {
+            add(wanted, resource, line, atS, needed);
+        }
+    }
+
+    /** What a query uses is gone for the day. What it pays beyond that at admission comes back when it ends. */
+    private void wantCoreHours(TraceLine line, String budget, double atS) {
+        Query query = line.query();
+        long used = Math.round(query.cores() * 1000 * line.runsS());
+        add(wanted, budget, line, atS, used);
+        long refunded = Math.round(query.cores() * 1000 * query.durationS()) - used;
+        if (refunded > 0) {
+            load(wanted, budget).add(atS, atS + line.runsS(), refunded);
+        }
     }
 
     /** The millicores at a site that are guaranteed to others than the tenant, and that they do not use. */

@@ -87,6 +87,7 @@ record Obstacle(
         CORE_HOURS(CoreHours.UNITS_PER_HOUR),
         BILL_CAP(1),
         LEASE_CAP(1),
+        RUN_CAP(1),
         /** The cores of a site that stand idle, since they are guaranteed to other tenants. */
         GUARANTEES(1e3);
 
@@ -98,7 +99,7 @@ record Obstacle(
         }
 
         boolean isBudget() {
-            return this == DAILY_BUDGET || this == MONTHLY_BUDGET;
+            return this == DAILY_BUDGET || this == MONTHLY_BUDGET || this == CORE_HOURS;
         }
     }
 }

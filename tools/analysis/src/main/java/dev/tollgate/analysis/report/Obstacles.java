@@ -1,5 +1,7 @@
 package dev.tollgate.analysis.report;
 
+import dev.tollgate.model.Tenant;
+import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.report.Obstacle.Kind;
@@ -90,12 +92,28 @@ final class Obstacles {
         String cause = placement.floor() == 0 ? "short_of_spare" : "overran";
         causes.merge(cause, new Cause(cause, 1, null, null), Cause::plus);
         if (slowedBy != null) {
-            Tally tally = tallies.computeIfAbsent(new Key(kind(slowedBy), name(slowedBy)), unused -> new Tally());
-            tally.resources.add(slowedBy);
-            tally.refused++;
-            tally.blame += line.query().value();
-            tally.contended = true;
+            blame(new Key(kind(slowedBy), name(slowedBy)), slowedBy, line.query().value());
         }
+    }
+
+    /** {@code budget} is null if a {@code max_run_s} stopped the query. */
+    void cutShort(TraceLine line, @Nullable String budget) {
+        String cause = budget == null ? "max_run_s" : "core_hours";
+        causes.merge(cause, new Cause(cause, 1, null, null), Cause::plus);
+        if (budget == null) {
+            capped(Kind.RUN_CAP, line.query(), TenantLimit::maxRunS);
+        } else {
+            Resource spent = estate.resource(estate.resourceIndex(budget));
+            blame(new Key(Kind.CORE_HOURS, name(spent)), spent, line.query().value());
+        }
+    }
+
+    private void blame(Key key, Resource resource, double value) {
+        Tally tally = tallies.computeIfAbsent(key, unused -> new Tally());
+        tally.resources.add(resource);
+        tally.refused++;
+        tally.blame += value;
+        tally.contended = true;
     }
 
     /** The commonest first. */
@@ -132,21 +150,27 @@ final class Obstacles {
             Key key = new Key(kind, name(resource));
             Tally tally = tallies.computeIfAbsent(key, unused -> new Tally());
             tally.resources.add(resource);
-            tally.refused += named.add(key) ? 1 : 0;
+            boolean first = named.add(key);
+            tally.refused += first ? 1 : 0;
             tally.blame += query.value() * shareOfBlame(resource, resources);
             // One that is only full, and could relieve another, is said to lack a single unit.
             boolean tooSmall = !rejection.retryable() && blocker.needed() > blocker.free() + 1;
             tally.needed = Math.max(tally.needed, tooSmall ? blocker.needed() : 0);
             tally.contended |= rejection.retryable();
-            loads.refused(line, resource.name(), blocker.needed(), atS);
+            if (first || kind != Kind.CORE_QUOTA) {
+                loads.refused(line, resource.name(), blocker.needed(), atS);
+            }
+            if (first && KeptCores.isRest(blocker.resource())) {
+                blameIdleGuarantees(query, name(resource), query.value() * shareOfBlame(resource, resources), atS);
+            }
         }
         String cause = cause(query, rejection.reason(), worst);
         causes.merge(cause, new Cause(cause, 1, rejection.reason(), rejection.message()), Cause::plus);
         TenantLimit rules = estate.rulesOf(query.tenant());
         if (cause.equals("max_query_usd")) {
-            capped(Obstacle.ofCap(Kind.BILL_CAP, rules.name(), requireNonNull(rules.maxQueryUsd()), query.value()));
+            capped(Kind.BILL_CAP, query, TenantLimit::maxQueryUsd);
         } else if (cause.equals("max_lease_s")) {
-            capped(Obstacle.ofCap(Kind.LEASE_CAP, rules.name(), requireNonNull(rules.maxLeaseS()), query.value()));
+            capped(Kind.LEASE_CAP, query, TenantLimit::maxLeaseS);
         }
         Double finishWithinS = rules.finishWithinS(query);
         if (rejection.retryable() && (finishWithinS == null || rules.longestWaitS(query) < finishWithinS)) {
@@ -154,12 +178,56 @@ final class Obstacles {
         }
     }
 
-    private void capped(Obstacle cap) {
-        caps.merge(new Key(cap.kind(), cap.name()), cap, Obstacle::plus);
+    /** A tenant inherits the tightest cap of its levels, so only a change at that level helps. */
+    private void capped(Kind kind, Query query, Function<TenantLimit, @Nullable Double> cap) {
+        Tenant tenant = estate.tenants().of(query.tenant());
+        Double tightest = requireNonNull(cap.apply(tenant.rules()));
+        String setter = tenant.levels().stream()
+                .filter(level -> tightest.equals(cap.apply(level)))
+                .findFirst()
+                .orElseThrow()
+                .name();
+        caps.merge(new Key(kind, setter), Obstacle.ofCap(kind, setter, tightest, query.value()), Obstacle::plus);
     }
+
+    /** Guarantees under a department take from its {@code max_cores}, used or not. */
+    private void blameIdleGuarantees(Query query, String department, double value, double atS) {
+        estate.topology().tenants().stream()
+                .filter(other -> !other.guaranteedCores().isEmpty()
+                        && !other.name().equals(department)
+                        && estate.tenants().of(other.name()).isWithin(department))
+                .flatMap(other -> other.guaranteedCores().keySet().stream())
+                .distinct()
+                .filter(site -> loads.idleGuarantees(site, query.tenant(), atS) > 0)
+                .forEach(site ->
+                        blame(new Key(Kind.GUARANTEES, site), estate.resource(estate.resourceIndex(site)), value));
+    }
+
+    /** The part of the tenant's {@code max_cores} that is kept for guarantees under it, in millicores. */
+    private long keptUnder(String tenant) {
+        int rest = estate.resourceIndex(KeptCores.restOf(tenant));
+        return rest == Estate.NONE ? 0 : coreQuota(tenant).capacity() - estate.resource(rest).capacity();
+    }
+
+    private Resource coreQuota(String tenant) {
+        return estate.resource(estate.resourceIndex(Quota.CORES.resourceName(tenant)));
+    }
+
+    /** An operator sets no pool, and no part of a quota, so each stands for the whole that it is a part of. */
 
     private Resource resource(Decision.Blocker blocker) {
         Resource resource = estate.resource(estate.resourceIndex(blocker.resource()));
+        if (KeptCores.isRest(resource.name())) {
+            return coreQuota(name(resource));
+        }
+        if (KeptCores.isKept(resource.name())) {
+            return estate.tenants().of(name(resource)).levels().stream()
+                    .skip(1)
+                    .filter(above -> above.maxCores() != null)
+                    .map(above -> coreQuota(above.name()))
+                    .min(Comparator.comparingLong(Resource::capacity))
+                    .orElseThrow();
+        }
         return resource.isPool() ? estate.resource(estate.compute(resource.from())) : resource;
     }
 
@@ -186,8 +254,9 @@ final class Obstacles {
 
     private String cause(Query query, String reason, @Nullable Kind worst) {
         TenantLimit rules = estate.rulesOf(query.tenant());
-        if (worst == Kind.DAILY_BUDGET || worst == Kind.MONTHLY_BUDGET) {
-            return reason.equals(Reasons.OVER_BUDGET) ? "budget" : reason;
+        if (worst != null && worst.isBudget()) {
+            String budget = worst == Kind.CORE_HOURS ? "core_hours" : "budget";
+            return reason.equals(Reasons.OVER_BUDGET) ? budget : reason;
         }
         if (reason.equals(Reasons.OVER_BUDGET)) {
             return rules.capBill(query).equals(query) ? "max_usd" : "max_query_usd";
@@ -214,6 +283,7 @@ final class Obstacles {
                 .mapToLong(resource -> loads.peakWanted(resource.name()))
                 .max()
                 .orElseThrow();
+        wanted += key.kind() == Kind.CORE_QUOTA ? keptUnder(key.name()) : 0;
         return new Obstacle(
                 key.kind(),
                 key.name(),
@@ -233,9 +303,7 @@ final class Obstacles {
         if (resource.kind() != Resource.Kind.QUOTA) {
             return resource.kind() == Resource.Kind.LINK ? Kind.LINK : Kind.SITE;
         }
-        if (KeptCores.isKept(resource.name()) || KeptCores.isRest(resource.name())) {
-            return Kind.CORE_QUOTA;
-        }
+        
         if (CoreHours.isBudget(resource.name())) {
             return Kind.CORE_HOURS;
         }

@@ -1,5 +1,7 @@
 package dev.tollgate.analysis.report;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tollgate.analysis.billing.Bills;
 import dev.tollgate.model.CapacityView;
@@ -102,6 +104,9 @@ public final class Recording implements ReplayObserver {
     private final Holdings holdings = new Holdings();
     private final double[][] priceSums;
     private final int[] samples;
+    /** Those that a limit has cut short, until their endings are told. */
+    private final Set<String> cutShort = new HashSet<>();
+
     private double refusedValue;
     private double refusedValueSquares;
     private long admittedAfterEnd;
@@ -161,12 +166,23 @@ public final class Recording implements ReplayObserver {
     }
 
     @Override
+    public void cutShort(TraceLine line, @Nullable String budget) {
+        cutShort.add(line.query().id());
+        obstacles.cutShort(line, budget);
+    }
+
+    @Override
     public void ended(TraceLine line, Placement placement, double doneS, double atS) {
         boolean onTime = Timeliness.isOnTime(line, placement, doneS, atS);
         count(line, onTime, bills.ended(line, placement, doneS, onTime));
         Resource slowedBy = fills.ended(line, atS);
         obstacles.ended(line, placement);
-        if (!onTime) {
+        if (placement.floor() == 1 && doneS < line.runsS()) {
+            Holdings.Holding planned = new Holdings.Holding(line, placement, atS - doneS + line.runsS());
+            obstacles.endEarly(planned, atS);
+            fills.endEarly(planned, atS);
+        }
+        if (!cutShort.remove(line.query().id()) && !onTime) {
             obstacles.missed(line, placement, slowedBy);
         }
     }

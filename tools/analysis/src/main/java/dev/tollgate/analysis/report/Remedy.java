@@ -89,6 +89,7 @@ record Remedy(String description, UnaryOperator<ReportScenario> edit) {
             case MONTHLY_BUDGET -> higherLimit(obstacle, "max_monthly_usd", to);
             case CORE_HOURS -> higherLimit(obstacle, "max_daily_core_hours", to);
             case BILL_CAP -> noLimit(obstacle, "max_query_usd");
+            case RUN_CAP -> noLimit(obstacle, "max_run_s");
             case LEASE_CAP -> noLimit(obstacle, "max_lease_s");
         };
     }

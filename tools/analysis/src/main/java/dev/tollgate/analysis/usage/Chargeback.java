@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the cells' sums into what people are charged: by department, by a label's value, and with a price on cores. */
 public final class Chargeback {
-    private static final String DEPARTMENT = "department";
+    public static final String DEPARTMENT = "department";
     private static final String OTHER_SITES = "*";
     private static final double MOST_USD = 1e6;
     private static final Pattern CORE_PRICE = Pattern.compile("([^=]+)=(\\d*\\.?\\d+(?:[eE][-+]?\\d+)?)");
@@ -43,14 +43,20 @@ public final class Chargeback {
             @Nullable String place,
             @Nullable String label) {}
 
+    /** What was used while tenants had those parents. */
+    public record Era(TenantTree tenants, Usage usage) {}
+
     private final Usage usage;
-    private final TenantTree tenants;
+    private final List<Era> eras;
     private final Map<String, Double> corePrices;
     private final double spareShare;
 
-    /** @param corePrices USD for a core and hour, by site. Empty leaves cores unpriced. */
-    public Chargeback(Usage usage, Topology topology, Map<String, Double> corePrices) {
-        this(usage, new TenantTree(topology), corePrices, 1);
+    /**
+     * @param eras the same usage in parts, for the rows of departments
+     * @param corePrices USD for a core and hour, by site. Empty leaves cores unpriced.
+     */
+    public Chargeback(Usage usage, List<Era> eras, Topology topology, Map<String, Double> corePrices) {
+        this(usage, eras, corePrices, 1);
         Set<String> sites = new HashSet<>(Set.of(OTHER_SITES));
         topology.sites().stream().map(Site::name).forEach(sites::add);
         usage.rows(Grouping.SITE).forEach(row -> sites.add(row.place())); // Some may have been removed since.
@@ -65,16 +71,16 @@ public final class Chargeback {
         });
     }
 
-    private Chargeback(Usage usage, TenantTree tenants, Map<String, Double> corePrices, double spareShare) {
+    private Chargeback(Usage usage, List<Era> eras, Map<String, Double> corePrices, double spareShare) {
         this.spareShare = spareShare;
         this.usage = usage;
-        this.tenants = tenants;
+        this.eras = eras;
         this.corePrices = corePrices;
     }
 
     /** Charges other usage alike. */
-    public Chargeback of(Usage other) {
-        return new Chargeback(other, tenants, corePrices, spareShare);
+    public Chargeback of(Usage other, List<Era> itsEras) {
+        return new Chargeback(other, itsEras, corePrices, spareShare);
     }
 
     /** Charges a spare core that share of a reserved one's price, and not all of it. */
@@ -82,7 +88,7 @@ public final class Chargeback {
         if (!(share >= 0 && share <= 1)) {
             throw new InvalidInputException("--spare-share", "is " + share + ". Give 0 to 1.");
         }
-        return new Chargeback(usage, tenants, corePrices, share);
+        return new Chargeback(usage, eras, corePrices, share);
     }
 
     /** Reads prices that are written as {@code SITE=USD}. */
@@ -133,17 +139,19 @@ public final class Chargeback {
         return rows.sorted(UsageRow.LARGEST_BILL_FIRST).toList();
     }
 
-    /** A row for each tenant that is a parent, with all beneath it. */
+    /** A row for each tenant that was a parent, with all that was beneath it at the time. */
     private Stream<UsageRow> departments() {
         Map<String, UsageRow> totals = new HashMap<>();
-        priced(Grouping.TENANT).forEach(row -> {
-            for (Tenant level = tenants.find(requireNonNull(row.tenant())); level != null; level = level.parent()) {
+        for (Era era : eras) {
+ of(era.usage, List.of()).priced(Grouping.TENANT).forEach(row -> {
+ for (Tenant level = era.tenants.find(requireNonNull(row.tenant())); level != null; level = level.parent()) {
                 if (!level.children().isEmpty()) {
                     totals.merge(level.name(), row.as(DEPARTMENT, level.name()), UsageRow::plus);
                 }
             }
         });
-        return totals.values().stream();
+}
+ return totals.values().stream();
     }
 
     /** Each value over all tenants, and then what has no such label, so that the rows add up to the whole bill. */

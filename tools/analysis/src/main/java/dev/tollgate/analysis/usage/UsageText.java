@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Usage as CSV, or as a table for a terminal. A tenant's name or a label is anybody's text, and stays text in both. */
 public final class UsageText {
-    private static final Pattern CONTROLS = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}]");
+    /** Persian and Sinhala words, and emoji, need the two joiners. */
+    private static final Pattern CONTROLS = Pattern.compile("[\\p{Cc}\\p{Cf}\\p{Zl}\\p{Zp}&&[^\\u200C\\u200D]]");
+
     /** A spreadsheet that expects semicolons starts a new cell after one, whatever the quotes. */
     private static final Pattern FORMULA = Pattern.compile("(^|;)(?=[\\h\"]*[=+@＝＋－＠-])");
 

@@ -59,6 +59,8 @@ const CAUSES = {
   over_quota: "Its tenant's quota was too small or used up",
   max_lease_s: "Its lease_s is longer than its tenant's max_lease_s",
   budget: "Its tenant's budget for transfers was too small or spent",
+  core_hours: "Its tenant's budget of core-hours was too small or spent",
+  max_run_s: "It was stopped at its tenant's max_run_s",
   max_query_usd: "Moving its data would cost more than its tenant's max_query_usd",
   max_usd: "Moving its data would cost more than its max_usd",
   short_of_spare: "It had no floor, and too little spare capacity reached it in time",
@@ -86,6 +88,7 @@ const KINDS = {
   MONTHLY_BUDGET: ["monthly budget of", dollars],
   BILL_CAP: ["max_query_usd of", dollars],
   LEASE_CAP: ["max_lease_s of", (seconds) => `${number(seconds)} s`],
+  RUN_CAP: ["max_run_s of", (seconds) => `${number(seconds)} s`],
   GUARANTEES: ["guaranteed cores at", cores],
 };
 

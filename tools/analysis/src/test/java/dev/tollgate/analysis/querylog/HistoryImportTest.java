@@ -1,5 +1,7 @@
 package dev.tollgate.analysis.querylog;
 
+import dev.tollgate.testing.KnownBug;
+import dev.tollgate.model.Actual;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -53,6 +55,59 @@ class HistoryImportTest {
 
     @TempDir
     Path folder;
+
+    @Test
+    void aSlowedQueryRunsForItsWorkAndNotItsTimeOnTheClock() throws IOException {
+        List<TraceLine> trace = trace(
+                admitAt(0.25, 0, query("told", "t", 1)),
+                admitAt(0.25, 1, query("metered", "t", 2)),
+                admitAt(0, 2, query("heedless", "t", 1)),
+                release(10, "heedless"),
+                new Event.Release(0, START.plusSeconds(20), "told", Lease.State.COMPLETED, new Actual(null, null, null, 5.0)),
+                release(21, "metered"),
+                admit(22, query("other", "t", 1)),
+                release(23, "other"),
+                new Event.Spare(0, START.plusSeconds(24), "metered", "a", 6));
+
+        assertThat(trace).extracting(line -> Math.rint(line.runsS())).containsExactly(5.0, 8.0, 8.0, 1.0);
+    }
+
+    @Test
+    void aQueryThatWasStoppedNeedsMoreThanItHad() throws IOException {
+        List<TraceLine> trace = trace(
+                admitAt(0, 0, query("preempted", "t", 1)),
+                admitAt(0, 1, query("gaveUp", "t", 1)),
+                admit(2, query("cut", "t", 1).withTenant("brief")),
+                admit(3, query("cancelled", "t", 1)),
+                new Event.Spare(0, START.plusSeconds(4), "preempted", "a", 4),
+                new Event.Release(0, START.plusSeconds(4), "preempted", Lease.State.CANCELLED, null),
+                new Event.Release(0, START.plusSeconds(5), "cancelled", Lease.State.CANCELLED, null),
+                new Event.Preempt(0, START.plusSeconds(5), "preempted", "reclaimed", "a"),
+                new Event.Release(0, START.plusSeconds(6), "gaveUp", Lease.State.CANCELLED, null),
+                new Event.Release(0, START.plusSeconds(32), "cut", Lease.State.EXPIRED, null));
+
+        assertThat(trace).extracting(line -> Math.rint(line.runsS())).containsExactly(10.0, 10.0, 32.0, 2.0);
+    }
+
+    @Test
+    void aQueryThatWaitedOutItsDeadlineIsRefusedAgainUnlessThereIsRoom() throws IOException {
+        Event late = reject(21, query("q", "t", 1).withFinishWithinS(30.0));
+
+        ReplaySummary full = replay(estate(20), trace(admit(0, query("first", "t", 1)), late, release(30, "first")));
+
+        assertThat(full.admitted()).isEqualTo(1);
+        assertThat(full.missed()).isEqualTo(1);
+        assertThat(replay(estate(20), trace(late)).missed()).isZero();
+    }
+
+    @Test
+    @KnownBug("NEW5180")
+    void aQueryThatWasAdmittedAfterAWaitKeepsOnlyTheRestOfItsDeadline() throws IOException {
+        // Nothing else is held, and yet it has a floor of a half for 10 s of work. So 20 s of its 60 were left.
+        TraceLine line = trace(admitAt(0.5, 40, query("q", "t", 1).withFinishWithinS(60.0)), release(60, "q")).get(0);
+
+        assertThat(line.withWaitLeft(estate(20)).query().finishWithinS()).isLessThan(21);
+    }
 
     @Test
     void aResizedQueryHasEachOfItsSizesInTurn() throws IOException {
@@ -292,7 +347,7 @@ class HistoryImportTest {
         String topology = """
                 sites: [{name: a, region: r, servers: 1, cores_per_server: 1}]
                 links: []
-                tenants: [{name: patient, default_max_wait_s: %d}]
+                tenants: [{name: patient, default_max_wait_s: %d}, {name: brief, max_run_s: 30}]
                 """.formatted(patientsWaitS);
         return parse(topology);
     }
@@ -307,7 +362,11 @@ class HistoryImportTest {
     }
 
     private static Event admit(int atS, Query query) {
-        Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of(), Map.of()), 0);
+        return admitAt(1, atS, query);
+    }
+
+    private static Event admitAt(double floor, int atS, Query query) {
+        Placement placement = new Placement(List.of(), new Placement.Reserved(Map.of(), Map.of()), 0, floor, null);
         return new Event.Admit(
                 0, START.plusSeconds(atS), query.id(), query, new Decision.Admission(query.id(), placement, 0, 1));
     }

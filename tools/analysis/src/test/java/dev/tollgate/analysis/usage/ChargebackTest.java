@@ -1,5 +1,6 @@
 package dev.tollgate.analysis.usage;
 
+import dev.tollgate.model.TenantTree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -59,7 +60,7 @@ class ChargebackTest {
                     null,
                     Map.of()));
         }
-        Chargeback chargeback = chargeback(PRICES).of(usage);
+        Chargeback chargeback = chargeback(PRICES).of(usage, List.of());
 
         assertThat(chargeback.rows("tenant"))
                 .extracting(UsageRow::coreUsd, UsageRow::spareUsd)
@@ -97,7 +98,8 @@ class ChargebackTest {
         use(usage, "finance", "a", 4, true, null);
         use(usage, "ads", "gone", 8, true, "x");
         use(usage, "unlisted", "a", 16, false, null);
-        return new Chargeback(usage, Json.STRICT.readValue(TOPOLOGY, Topology.class), prices);
+        Topology topology = Json.STRICT.readValue(TOPOLOGY, Topology.class);
+        return new Chargeback(usage, List.of(new Chargeback.Era(new TenantTree(topology), usage)), topology, prices);
     }
 
     private static void use(Usage usage, String tenant, String site, double hours, boolean labelled, String value) {

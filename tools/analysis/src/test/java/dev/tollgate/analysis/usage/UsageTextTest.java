@@ -10,6 +10,13 @@ import org.junit.jupiter.api.Test;
 
 class UsageTextTest {
     @Test
+    void joinersAreKeptAndOtherHiddenCharactersAreNot() throws IOException {
+        List<UsageRow> rows = List.of(new UsageRow(
+                "tenant", "a\u200Cb\u200Dc\u202E", null, 1, 0, 0, 0, 0, null, null, Map.of(), null, null, null, 0, null, Map.of()));
+        assertThat(UsageText.csv(rows, false)).contains("a\u200Cb\u200Dc\uFFFD");
+    }
+
+    @Test
     void aLabelStaysText() throws IOException {
         List<UsageRow> rows = List.of(new UsageRow(
                 "label:a;=b", null, null, 1, 0, 0, 0, 0, null, null, Map.of(), null, "=1\033", 2.0, 0, null, Map.of()));
