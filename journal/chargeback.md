@@ -22,7 +22,7 @@ As an option, last month's report can be made again at last month's prices.
 
 ## Departments
 
-They are summed in the command, by today's parents. A team that has moved takes its past with it.
+They are summed in the command, by today's parents. A team that had moved took its past with it, until [MA11](bugs/bug-MA11-moved-team-takes-its-bills.md).
 
 ## Core-hours past the plan
 

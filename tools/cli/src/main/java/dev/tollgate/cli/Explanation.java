@@ -1,8 +1,8 @@
 package dev.tollgate.cli;
 
-import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.console.TextTable;
 import dev.tollgate.console.Wording;
+import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.CapacityView.ResourceView;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Input;

@@ -1,9 +1,9 @@
 package dev.tollgate.cli;
 
 import dev.tollgate.model.InvalidInputException;
-import java.nio.charset.CharacterCodingException;
-import java.nio.ByteBuffer;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -38,7 +38,8 @@ final class RawArguments {
                     if (index < own) {
                         throw new InvalidInputException(
                                 "",
-                                "Argument " + (index + 1) + " is not UTF-8, nor text of this locale. Set LC_ALL to its encoding.");
+                                "Argument " + (index + 1)
+                                        + " is not UTF-8, nor text of this locale. Set LC_ALL to its encoding.");
                     }
                 }
             }

@@ -1,9 +1,9 @@
 package dev.tollgate.cli;
 
-import dev.tollgate.model.InvalidInputException;
-import java.io.IOException;
 import dev.tollgate.console.ParentProcess;
 import dev.tollgate.console.Testbed;
+import dev.tollgate.model.InvalidInputException;
+import java.io.IOException;
 import java.util.List;
 import java.util.function.Supplier;
 import picocli.CommandLine;

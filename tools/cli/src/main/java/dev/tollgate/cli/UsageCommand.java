@@ -1,10 +1,5 @@
 package dev.tollgate.cli;
 
-import dev.tollgate.ledger.usage.Grouping;
-import dev.tollgate.model.Topology;
-import dev.tollgate.model.Event;
-import java.util.stream.Stream;
-import java.util.function.Consumer;
 import static dev.tollgate.client.BlockingClient.await;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
@@ -16,9 +11,12 @@ import dev.tollgate.client.TollgateException;
 import dev.tollgate.console.ClientCommand;
 import dev.tollgate.formats.DraftFile;
 import dev.tollgate.formats.Json;
+import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
+import dev.tollgate.model.Event;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.Topology;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -29,7 +27,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -112,17 +112,15 @@ final class UsageCommand extends ClientCommand {
             Topology topology = await(client.topology()).topology();
             String path = path(start, end, groups);
             Map<String, CompletableFuture<Usage.Page>> firstPages = new HashMap<>();
-            cells.forEachCell(
-                    cell -> firstPages.put(cell.name(), ask(client, path + cell.name())),
-                    cell -> {
-                        String ofCell = path + cell.name();
-                        Usage.Page first = awaitPage(client, ofCell, requireNonNull(firstPages.get(cell.name())));
-                        Consumer<Usage.Page> sums = page -> page.addTo(dated, undated);
-                        if (by.contains(Chargeback.DEPARTMENT)) {
-                            sums = sums.andThen(readEras(client, cell.name(), first.parents(), end, topology));
-                        }
-                        readPages(client, ofCell, first, sums);
-                    });
+            cells.forEachCell(cell -> firstPages.put(cell.name(), ask(client, path + cell.name())), cell -> {
+                String ofCell = path + cell.name();
+                Usage.Page first = awaitPage(client, ofCell, requireNonNull(firstPages.get(cell.name())));
+                Consumer<Usage.Page> sums = page -> page.addTo(dated, undated);
+                if (by.contains(Chargeback.DEPARTMENT)) {
+                    sums = sums.andThen(readEras(client, cell.name(), first.parents(), end, topology));
+                }
+                readPages(client, ofCell, first, sums);
+            });
             chargeback = new Chargeback(dated, eras.dated(), topology, prices)
                     .withSpareAt(requireNonNullElse(spareShare, 1.0));
         }
@@ -147,7 +145,8 @@ final class UsageCommand extends ClientCommand {
     }
 
     private String groups(List<String> wanted) {
-        return URLEncoder.encode(String.join(",", Chargeback.needs(wanted, !corePrices.isEmpty())), StandardCharsets.UTF_8);
+        return URLEncoder.encode(
+                String.join(",", Chargeback.needs(wanted, !corePrices.isEmpty())), StandardCharsets.UTF_8);
     }
 
     private static String path(Instant start, Instant end, String groups) {
@@ -166,7 +165,9 @@ final class UsageCommand extends ClientCommand {
         }
         for (int part = 0; part < changes.size(); part++) {
             Instant from = Instant.ofEpochMilli(changes.get(part).fromMs());
-            Instant to = part + 1 < changes.size() ? Instant.ofEpochMilli(changes.get(part + 1).fromMs()) : end;
+            Instant to = part + 1 < changes.size()
+                    ? Instant.ofEpochMilli(changes.get(part + 1).fromMs())
+                    : end;
             String path = path(from, to, groups(List.of(Chargeback.DEPARTMENT))) + cell;
             readPages(
                     client,
@@ -191,8 +192,6 @@ final class UsageCommand extends ClientCommand {
             each.accept(page);
         }
     }
-
-    
 
     /** A replica with a new disk needs a while for a long history. */
     private Usage.Page awaitPage(TollgateClient client, String path, CompletableFuture<Usage.Page> asked) {

@@ -24,10 +24,14 @@ final class UsageEras {
     }
 
     List<Chargeback.Era> dated() {
-        return byParents.values().stream().map(sums -> new Chargeback.Era(sums.tenants, sums.dated)).toList();
+        return byParents.values().stream()
+                .map(sums -> new Chargeback.Era(sums.tenants, sums.dated))
+                .toList();
     }
 
     List<Chargeback.Era> undated() {
-        return byParents.values().stream().map(sums -> new Chargeback.Era(sums.tenants, sums.undated)).toList();
+        return byParents.values().stream()
+                .map(sums -> new Chargeback.Era(sums.tenants, sums.undated))
+                .toList();
     }
 }

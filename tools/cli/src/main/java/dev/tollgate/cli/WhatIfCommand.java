@@ -265,9 +265,11 @@ final class WhatIfCommand implements Callable<Integer> {
     }
 
     private static String knownResource(String name, ReportScenario scenario) {
-        if (scenario.topology().sites().stream().noneMatch(site -> site.resources().containsKey(name))) {
+        if (scenario.topology().sites().stream()
+                .noneMatch(site -> site.resources().containsKey(name))) {
             throw new InvalidInputException(
-                    "--resource", "names '" + name + "', which no site has. Check it, or add it in a file for --edited.");
+                    "--resource",
+                    "names '" + name + "', which no site has. Check it, or add it in a file for --edited.");
         }
         return name;
     }

@@ -14,13 +14,18 @@ import org.junit.jupiter.api.Test;
 class RawArgumentsTest {
     @Test
     void whatTheLocaleGarbledIsReadAsUtf8OrRefused() {
-        assertThat(withNoLocale(UTF_8, "queries", "--tenant", "b\u00e4r")).containsExactly("queries", "--tenant", "b\u00e4r");
-        assertThatThrownBy(() -> withNoLocale(ISO_8859_1, "queries", "--tenant", "b\u00e4r")).hasMessageContaining("Argument 3");
-        assertThat(withNoLocale(ISO_8859_1, "run", "q.json", "--", "cat", "b\u00e4r")).hasSize(5);
+        assertThat(withNoLocale(UTF_8, "queries", "--tenant", "b\u00e4r"))
+                .containsExactly("queries", "--tenant", "b\u00e4r");
+        assertThatThrownBy(() -> withNoLocale(ISO_8859_1, "queries", "--tenant", "b\u00e4r"))
+                .hasMessageContaining("Argument 3");
+        assertThat(withNoLocale(ISO_8859_1, "run", "q.json", "--", "cat", "b\u00e4r"))
+                .hasSize(5);
     }
 
     private static String[] withNoLocale(Charset typedIn, String... words) {
-        List<byte[]> bytes = Stream.of(words).map(word -> word.getBytes(typedIn)).toList();
-        return RawArguments.decoded(bytes.stream().map(word -> new String(word, US_ASCII)).toArray(String[]::new), bytes);
+        List<byte[]> bytes =
+                Stream.of(words).map(word -> word.getBytes(typedIn)).toList();
+        return RawArguments.decoded(
+                bytes.stream().map(word -> new String(word, US_ASCII)).toArray(String[]::new), bytes);
     }
 }

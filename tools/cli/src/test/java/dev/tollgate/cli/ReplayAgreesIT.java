@@ -62,7 +62,8 @@ class ReplayAgreesIT {
     @BeforeAll
     @Timeout(900)
     static void decideAll() throws Exception {
-        cluster = LocalCluster.up(folder.resolve("cluster"), Options.of(topology("finance")).withWan(false));
+        cluster = LocalCluster.up(
+                folder.resolve("cluster"), Options.of(topology("finance")).withWan(false));
         client = TollgateClient.connect(ClientOptions.of(Target.urls(Target.of(cluster.nodes()))));
         // No budget may renew on the way.
         Poll.await(Duration.ofMinutes(6), () -> {
@@ -81,10 +82,21 @@ class ReplayAgreesIT {
         admit(at("a", "grown", 5).withReplaces("small"));
         admit(at("a", "cut", 1).withTenant("brief"));
         admit(at("c", "full", 75));
-        admit(at("c", "slowed", 100).toBuilder().durationS(5).finishWithinS(600.0).build());
-        refuse(at("c", "hopeless", 50).toBuilder().durationS(5).finishWithinS(8.0).canSlow(false).build());
+        admit(at("c", "slowed", 100).toBuilder()
+                .durationS(5)
+                .finishWithinS(600.0)
+                .build());
+        refuse(at("c", "hopeless", 50).toBuilder()
+                .durationS(5)
+                .finishWithinS(8.0)
+                .canSlow(false)
+                .build());
 
-        Query idle = at("b", "spare", 40).toBuilder().tenant("idler").durationS(1).preemptible(true).build();
+        Query idle = at("b", "spare", 40).toBuilder()
+                .tenant("idler")
+                .durationS(1)
+                .preemptible(true)
+                .build();
         admit(idle);
         Poll.await(PATIENCE, () -> {
             await(client.request("POST", "/v1/queries/spare/speed", null, JsonNode.class));
@@ -114,7 +126,10 @@ class ReplayAgreesIT {
         Map<String, Double> doneS = new HashMap<>();
 
         ReplaySummary summary = Replay.run(
-                topology("finance"), folder.resolve("trace.jsonl"), ReplayOptions.named("tollgate"), new ReplayObserver() {
+                topology("finance"),
+                folder.resolve("trace.jsonl"),
+                ReplayOptions.named("tollgate"),
+                new ReplayObserver() {
                     @Override
                     public void decided(TraceLine line, Decision decision, double atS) {
                         if (decision instanceof Decision.Rejection) {
@@ -136,7 +151,11 @@ class ReplayAgreesIT {
         assertThat(ADMITTED).filteredOn(id -> !onTime.contains(id)).containsExactly("cut");
         assertThat(summary.usd())
                 .isPositive()
-                .isCloseTo(events(Event.Admit.class).mapToDouble(Event.Admit::billedUsd).sum(), within(1e-9));
+                .isCloseTo(
+                        events(Event.Admit.class)
+                                .mapToDouble(Event.Admit::billedUsd)
+                                .sum(),
+                        within(1e-9));
     }
 
     @Test
@@ -144,7 +163,8 @@ class ReplayAgreesIT {
         Documents.write(folder.resolve("moved.json"), topology("sales"));
         Launch.onCluster(folder, "topology", "apply", "moved.json").expect(0);
 
-        Launch.onCluster(folder, "usage", "--by", "department", "--out", "usage.json").expect(0);
+        Launch.onCluster(folder, "usage", "--by", "department", "--out", "usage.json")
+                .expect(0);
 
         assertThat(Json.STRICT.readTree(folder.resolve("usage.json").toFile()).get("rows"))
                 .filteredOn(row -> row.get("usd").asDouble() > 0)
@@ -154,12 +174,15 @@ class ReplayAgreesIT {
 
     @Test
     void aLabelIsFoundWithNoLocale() throws Exception {
-        Stream<String> shell = Stream.of("bash", "-c", "LC_ALL=C exec \"$@\" --by $'label:kostentr\\xc3\\xa4ger'", "bash");
+        Stream<String> shell =
+                Stream.of("bash", "-c", "LC_ALL=C exec \"$@\" --by $'label:kostentr\\xc3\\xa4ger'", "bash");
 
-        assertThat(new Launch(folder, Stream.concat(shell, Launch.command("usage", "--dir", "cluster", "--csv"))).expect(0))
+        assertThat(new Launch(folder, Stream.concat(shell, Launch.command("usage", "--dir", "cluster", "--csv")))
+                        .expect(0))
                 .contains("\"4711\"")
                 .doesNotContain("No query");
-        assertThat(Launch.onCluster(folder, "usage", "--by", "label:misspelt").expect(0)).contains("No query");
+        assertThat(Launch.onCluster(folder, "usage", "--by", "label:misspelt").expect(0))
+                .contains("No query");
     }
 
     @Test
@@ -174,7 +197,12 @@ class ReplayAgreesIT {
         Documents.write(folder.resolve("topology.json"), topology("finance"));
         Launch.onCluster(folder, "history", "--out", "all.jsonl").expect(0);
 
-        assertThat(Launch.tollgate(folder, "what-if", "--topology=topology.json", "--trace=all.jsonl", "--resource=a/memory=200")
+        assertThat(Launch.tollgate(
+                                folder,
+                                "what-if",
+                                "--topology=topology.json",
+                                "--trace=all.jsonl",
+                                "--resource=a/memory=200")
                         .expect(2))
                 .contains("'memory', which no site has");
     }
@@ -187,12 +215,20 @@ class ReplayAgreesIT {
                 .withTenants(List.of(
                         TenantLimit.named("dept").maxCores(40.0).build(),
                         TenantLimit.named("team").parent("dept").build(),
-                        TenantLimit.named("dash").parent("dept").guaranteedCores(Map.of("a", 10.0)).build(),
+                        TenantLimit.named("dash")
+                                .parent("dept")
+                                .guaranteedCores(Map.of("a", 10.0))
+                                .build(),
                         TenantLimit.named("finance").build(),
                         TenantLimit.named("sales").build(),
-                        TenantLimit.named("spender").parent(spendersParent).maxDailyUsd(0.3).build(),
+                        TenantLimit.named("spender")
+                                .parent(spendersParent)
+                                .maxDailyUsd(0.3)
+                                .build(),
                         TenantLimit.named("brief").maxRunS(3.0).build(),
-                        TenantLimit.named("idler").maxDailyCoreHours(BUDGET_CORE_S / 3600).build()));
+                        TenantLimit.named("idler")
+                                .maxDailyCoreHours(BUDGET_CORE_S / 3600)
+                                .build()));
     }
 
     /** It waits, since a probe that comes late rightly gets an impatient query refused. */

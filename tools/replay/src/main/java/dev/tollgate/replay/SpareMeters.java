@@ -31,7 +31,8 @@ final class SpareMeters {
         placement
                 .needs(query)
                 .millicores()
-                .forEach((site, millicores) -> sites.add(new AtSite(site, millicores, new GrantMeter(scheduler.now()))));
+                .forEach(
+                        (site, millicores) -> sites.add(new AtSite(site, millicores, new GrantMeter(scheduler.now()))));
         scheduler.after(TICK, this::tick);
     }
 

@@ -8,6 +8,7 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
+import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,15 +22,19 @@ class TenantLimitsReplayTest {
 
     @Test
     void aQueryThatMaxRunCutsShortIsMissedThoughItIsTheLast() {
-        List<TraceLine> trace = List.of(new TraceLine(0, 50, query("short", 10, 600)), new TraceLine(1, 150, query("long", 10, 600)));
+        List<TraceLine> trace =
+                List.of(new TraceLine(0, 50, query("short", 10, 600)), new TraceLine(1, 150, query("long", 10, 600)));
 
-        ReplaySummary summary = replay("tollgate", UNLIMITED.toBuilder().maxRunS(60.0).build(), trace);
+        ReplaySummary summary =
+                replay("tollgate", UNLIMITED.toBuilder().maxRunS(60.0).build(), trace);
 
         assertThat(summary.admitted()).isEqualTo(2);
         assertThat(summary.missed()).isEqualTo(1);
         assertThat(summary.leasesLost()).isEqualTo(1);
         assertThat(summary.workOnTimePercent()).isEqualTo(25);
-        assertThat(replay("tollgate", UNLIMITED.toBuilder().maxRunS(200.0).build(), trace).missed()).isZero();
+        assertThat(replay("tollgate", UNLIMITED.toBuilder().maxRunS(200.0).build(), trace)
+                        .missed())
+                .isZero();
     }
 
     @Test
@@ -47,15 +52,30 @@ class TenantLimitsReplayTest {
                 .mapToObj(n -> new TraceLine(20 * n, 10, query("q" + n, 40, 1).withPreemptible(true)))
                 .toList();
 
-        assertThat(replay("tollgate", withCoreHours(360 / 3600.0), trace).admitted()).isEqualTo(1);
-        assertThat(replay("tollgate", withCoreHours(2000 / 3600.0), trace).admitted()).isEqualTo(5);
+        assertThat(replay("tollgate", withCoreHours(360 / 3600.0), trace).admitted())
+                .isEqualTo(1);
+        assertThat(replay("tollgate", withCoreHours(2000 / 3600.0), trace).admitted())
+                .isEqualTo(5);
+    }
+
+    @Test
+    @KnownBug("NEW5181")
+    void aSlowedQueryThatIsResizedIsNotMissed() {
+        List<TraceLine> trace = List.of(
+                new TraceLine(0, 12, query("small", 10, 60).withFinishWithinS(600.0)),
+                new TraceLine(
+                        10, 20, query("large", 20, 60).withFinishWithinS(600.0).withReplaces("small")));
+
+        assertThat(replay("tollgate", UNLIMITED, trace).missed()).isZero();
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"fair", "smallest-first", "site-queue"})
     void aBaselineSharesCoresAndReservesOnlyMemory(String baseline) {
-        assertThat(replay(baseline, UNLIMITED, twoBursts(1, Query.NO_WAIT_S)).missed()).isZero();
-        assertThat(replay(baseline, UNLIMITED, twoBursts(600, Query.NO_WAIT_S)).admitted()).isEqualTo(2);
+        assertThat(replay(baseline, UNLIMITED, twoBursts(1, Query.NO_WAIT_S)).missed())
+                .isZero();
+        assertThat(replay(baseline, UNLIMITED, twoBursts(600, Query.NO_WAIT_S)).admitted())
+                .isEqualTo(2);
         assertThat(replay(baseline, UNLIMITED, twoBursts(600, 0)).missed()).isZero();
     }
 
@@ -66,7 +86,9 @@ class TenantLimitsReplayTest {
                 .mapToObj(n -> new TraceLine(
                         n < 4 ? 0 : 100,
                         20,
-                        Query.of("q" + n, 20, List.of(input)).withFinishWithinS(90.0).withMaxWaitS(maxWaitS)))
+                        Query.of("q" + n, 20, List.of(input))
+                                .withFinishWithinS(90.0)
+                                .withMaxWaitS(maxWaitS)))
                 .toList();
     }
 
@@ -75,12 +97,17 @@ class TenantLimitsReplayTest {
     }
 
     private static Query query(String id, double cores, double durationS) {
-        return Query.of(id, durationS, List.of(Input.of(List.of("a"), 0, cores))).withTenant("t").withValue(1e6);
+        return Query.of(id, durationS, List.of(Input.of(List.of("a"), 0, cores)))
+                .withTenant("t")
+                .withValue(1e6);
     }
 
     private static ReplaySummary replay(String policy, TenantLimit tenant, List<TraceLine> trace) {
         Site site = new Site("a", "r", 1, 100).withResources(Map.of("memory_gb", 1000.0));
         return Replay.run(
-                new Topology(List.of(site), List.of(), List.of(tenant)), trace, ReplayOptions.named(policy), ReplayObserver.NONE);
+                new Topology(List.of(site), List.of(), List.of(tenant)),
+                trace,
+                ReplayOptions.named(policy),
+                ReplayObserver.NONE);
     }
 }

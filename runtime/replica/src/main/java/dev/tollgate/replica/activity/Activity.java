@@ -1,9 +1,5 @@
 package dev.tollgate.replica.activity;
 
-import dev.tollgate.ledger.EventDates;
-import dev.tollgate.model.DateCorrection;
-import java.util.function.LongUnaryOperator;
-import java.util.Collection;
 import static dev.tollgate.model.ActivityView.OTHER_TENANTS;
 import static dev.tollgate.model.ActivityView.SLOTS;
 import static dev.tollgate.model.ActivityView.SLOT_MS;
@@ -14,6 +10,7 @@ import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.DecisionCodec;
 import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.EventDates;
 import dev.tollgate.ledger.History;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot;
@@ -21,6 +18,7 @@ import dev.tollgate.model.ActivityView;
 import dev.tollgate.model.Amounts;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.DateCorrection;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Placement;
@@ -29,6 +27,7 @@ import dev.tollgate.model.QueryFilter;
 import dev.tollgate.model.TenantLimit;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -36,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -191,8 +191,8 @@ public final class Activity implements History {
     @Override
     public synchronized void redated(Chronology before, Chronology after) {
         corrections = after.dateCorrections();
-        LongUnaryOperator movedMs = seq -> DateCorrection.byMs(after.dateCorrections(), seq)
-                - DateCorrection.byMs(before.dateCorrections(), seq);
+        LongUnaryOperator movedMs = seq ->
+                DateCorrection.byMs(after.dateCorrections(), seq) - DateCorrection.byMs(before.dateCorrections(), seq);
         long laterMs = movedMs.applyAsLong(lastSeq);
         if (!corrections.equals(before.dateCorrections())) {
             sinceMs += sinceMs == UNKNOWN_TIME ? 0 : movedMs.applyAsLong(sinceSeq);

@@ -1,16 +1,15 @@
 package dev.tollgate.replica.activity;
 
-import java.util.function.LongUnaryOperator;
-import java.util.NavigableMap;
-import java.util.ArrayList;
 import static dev.tollgate.model.ActivityView.SLOTS;
 import static dev.tollgate.model.ActivityView.SLOT_MS;
 
 import dev.tollgate.model.ActivityView;
-import java.util.Collection;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongUnaryOperator;
 
 /** What one tenant's queries hold in a cell now, and their counts for each slot of the last day. */
 final class TenantDay {

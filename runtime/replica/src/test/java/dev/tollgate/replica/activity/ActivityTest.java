@@ -26,6 +26,7 @@ import dev.tollgate.model.QueryList.State;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.replica.Samples;
+import dev.tollgate.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -47,6 +48,18 @@ class ActivityTest {
     private long nowMs = 6_000_000 * SLOT_MS;
     private long epoch;
     private long seq;
+
+    @Test
+    @KnownBug("NEW5182")
+    void countsMoveToTheirTrueDatesAfterARestartToo() {
+        apply(new Entry.TimeStated(true, 0, null, false, List.of(), List.of()));
+        refuse("q", "a", "congested");
+        restart(true);
+        nowMs += 5 * HOUR_MS;
+        apply(new Entry.TimeStated(false, 5 * HOUR_MS, null, true, List.of(), List.of()));
+
+        assertThat(view().refused()[SLOTS - 1]).isEqualTo(1);
+    }
 
     @Test
     void pagesOfEveryFilterHoldJustWhatTheHistoryDoes() {

@@ -1,7 +1,5 @@
 package dev.tollgate.server.usage;
 
-import dev.tollgate.ledger.usage.Usage;
-import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
@@ -10,12 +8,14 @@ import dev.tollgate.ledger.usage.Account;
 import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Meter;
+import dev.tollgate.ledger.usage.Usage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;

@@ -1,9 +1,9 @@
 package dev.tollgate.server.usage;
 
-import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.ledger.usage.Account;
 import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.ledger.usage.Meter;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.model.Chronology;
@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -37,9 +36,13 @@ record Report(List<Totals> edges, Chronology chronology) {
      * @param heldUntilMs until when the cores that are still held count. That is earlier only if the history has ended for good.
      */
     record Totals(
-            long timeMs, long heldUntilMs, AccountTable table, long blockSeq, NavigableMap<byte[], Account> changed, List<Usage.Parents> newParents) {
-        static Totals of(
-                long timeMs, long heldUntilMs, AccountTable table, long blockSeq, Meter since) {
+            long timeMs,
+            long heldUntilMs,
+            AccountTable table,
+            long blockSeq,
+            NavigableMap<byte[], Account> changed,
+            List<Usage.Parents> newParents) {
+        static Totals of(long timeMs, long heldUntilMs, AccountTable table, long blockSeq, Meter since) {
             NavigableMap<byte[], Account> byName = new TreeMap<>(Arrays::compareUnsigned);
             since.accounts().forEach((key, account) -> byName.put(AccountTable.name(key), account));
             return new Totals(timeMs, heldUntilMs, table, blockSeq, byName, since.newParents());
@@ -119,8 +122,16 @@ record Report(List<Totals> edges, Chronology chronology) {
     }
 
     private Usage.Page page(
-            List<UsageRow> rows, List<UsageRow> undated, List<Breakdown> groupings, boolean first, @Nullable String next) {
-        return new Usage.Page(sorted(rows, groupings), next, undated.isEmpty() ? null : sorted(undated, groupings), first ? parents() : null);
+            List<UsageRow> rows,
+            List<UsageRow> undated,
+            List<Breakdown> groupings,
+            boolean first,
+            @Nullable String next) {
+        return new Usage.Page(
+                sorted(rows, groupings),
+                next,
+                undated.isEmpty() ? null : sorted(undated, groupings),
+                first ? parents() : null);
     }
 
     /** Each begins later than the one before. */

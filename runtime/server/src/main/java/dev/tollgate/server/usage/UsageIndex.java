@@ -237,7 +237,10 @@ public final class UsageIndex implements AutoCloseable {
                         hasEnded && stop == Stop.NO_MORE_EVENTS ? meter.mark().timeMs() : timeMs;
                 return Report.Totals.of(timeMs, heldUntilMs, accounts, start.seq(), meter);
             }
-            accounts.append(new AccountTable.Block(meter.mark(), eventHash(meter.mark())), meter.accounts(), meter.newParents());
+            accounts.append(
+                    new AccountTable.Block(meter.mark(), eventHash(meter.mark())),
+                    meter.accounts(),
+                    meter.newParents());
         } while (System.nanoTime() - deadlineNanos < 0);
         return null;
     }

@@ -1,6 +1,5 @@
 package dev.tollgate.server.usage;
 
-import dev.tollgate.model.TenantLimit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -24,6 +23,7 @@ import dev.tollgate.model.Link;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -63,14 +63,17 @@ class UsageIndexTest {
             List<TenantLimit> tenants = List.of(
                     TenantLimit.named("finance").build(),
                     TenantLimit.named("sales").weight((double) seq / 100).build(),
-                    TenantLimit.named("team").parent(seq < 2000 ? "finance" : "sales").build());
+                    TenantLimit.named("team")
+                            .parent(seq < 2000 ? "finance" : "sales")
+                            .build());
             history.set(seq - 1, new Event.Amend(seq, at(seq + 4), ClusterConfig.found(plain.withTenants(tenants))));
         }
         for (int opening = 0; opening < 2; opening++) {
             try (UsageIndex index = index()) {
                 assertThat(index.page(range(0, 5000, 0, null), AMPLE).parents())
                         .containsExactly(parents(1, 0), parents(701, 705), parents(2101, 2105));
-                assertThat(index.page(range(1500, 2105, 0, null), AMPLE).parents()).containsExactly(parents(701, 1500));
+                assertThat(index.page(range(1500, 2105, 0, null), AMPLE).parents())
+                        .containsExactly(parents(701, 1500));
                 assertThat(index.page(range(1500, 2106, 0, null), AMPLE).parents())
                         .containsExactly(parents(701, 1500), parents(2101, 2105));
                 check(index, 100, 2500, 3);

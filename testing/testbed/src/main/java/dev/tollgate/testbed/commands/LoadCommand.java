@@ -1,6 +1,5 @@
 package dev.tollgate.testbed.commands;
 
-import dev.tollgate.model.TenantLimit;
 import dev.tollgate.analysis.advice.Copying;
 import dev.tollgate.analysis.querylog.CatalogFile;
 import dev.tollgate.analysis.querylog.Spelling;
@@ -11,6 +10,7 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.TraceReader;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.testbed.execution.Driver;
 import dev.tollgate.testbed.execution.FreeForAll;
@@ -113,7 +113,8 @@ final class LoadCommand extends ClientCommand {
             startS = line.atS() < TraceLine.LEAST_UNIX_TIME_S ? 0 : line.atS();
         }
         // The cluster is taken to give the wait that the query has used up.
-        Query query = line.withWaitLeft(TenantLimit.named(TenantLimit.OTHERS).build()).query();
+        Query query =
+                line.withWaitLeft(TenantLimit.named(TenantLimit.OTHERS).build()).query();
         return new TraceLine(line.atS() - startS, line.runsS(), line.time(), query);
     }
 

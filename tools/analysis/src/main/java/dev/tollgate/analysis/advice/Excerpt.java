@@ -1,12 +1,11 @@
 package dev.tollgate.analysis.advice;
 
-import dev.tollgate.model.Resource;
-import java.util.stream.IntStream;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TraceLine;
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * As much of a trace as can be replayed several times in a few minutes: all of it, or else slices of ten minutes that
@@ -67,7 +67,9 @@ public final class Excerpt {
 
     private Excerpt(Estate estate, boolean whole) {
         this.estate = estate;
-        hasBudgets = IntStream.range(0, estate.resourceCount()).mapToObj(estate::resource).anyMatch(Resource::isBudget);
+        hasBudgets = IntStream.range(0, estate.resourceCount())
+                .mapToObj(estate::resource)
+                .anyMatch(Resource::isBudget);
         keepsAll = whole || hasBudgets;
         effortPerQuery = 0.6 + estate.siteCount() / 30.0;
         // Every two cells exchange news of every resource, whether or not a query comes.

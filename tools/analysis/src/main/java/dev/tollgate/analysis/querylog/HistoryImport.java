@@ -1,22 +1,21 @@
 package dev.tollgate.analysis.querylog;
 
-import dev.tollgate.model.TenantLimit;
-import dev.tollgate.model.Lease;
-import dev.tollgate.model.Actual;
-import dev.tollgate.replay.Timeliness;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.querylog.SortedRows.Row;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.Actual;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Input;
+import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.ReplaySummary;
+import dev.tollgate.replay.Timeliness;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -30,6 +29,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -128,7 +128,10 @@ public final class HistoryImport implements Closeable {
         for (Line line : running.values()) {
             Event.Admit admit = line.last().admit;
             double heldS = secondsBetween(admit.time(), end);
-            line.endAfter(admit.decision().placement().floor() < 1 ? heldS : Math.max(admit.query().durationS(), heldS));
+            line.endAfter(
+                    admit.decision().placement().floor() < 1
+                            ? heldS
+                            : Math.max(admit.query().durationS(), heldS));
             addLine(line);
         }
         running.clear();
@@ -300,7 +303,9 @@ public final class HistoryImport implements Closeable {
         double floor = stage.admit.decision().placement().floor();
         boolean ignoredSpeeds =
                 floor == 0 && line.spareCoreS == 0 && release != null && release.cause() == Lease.State.COMPLETED;
-        return ignoredSpeeds || query.cores() == 0 ? stage.heldS : floor * stage.heldS + line.spareCoreS / query.cores();
+        return ignoredSpeeds || query.cores() == 0
+                ? stage.heldS
+                : floor * stage.heldS + line.spareCoreS / query.cores();
     }
 
     /** Whether the cluster stopped it, or its tenant's {@code max_run_s} ran out. */

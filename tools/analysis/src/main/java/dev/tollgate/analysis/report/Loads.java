@@ -1,12 +1,12 @@
 package dev.tollgate.analysis.report;
 
-import dev.tollgate.model.Query;
-import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.BillingPeriod;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Placement;
+import dev.tollgate.model.Query;
 import dev.tollgate.model.Quota;
 import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;

@@ -1,7 +1,5 @@
 package dev.tollgate.analysis.report;
 
-import dev.tollgate.model.Tenant;
-import java.util.function.Function;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.analysis.report.Obstacle.Kind;
@@ -17,6 +15,7 @@ import dev.tollgate.model.Query;
 import dev.tollgate.model.Quota;
 import dev.tollgate.model.Reasons;
 import dev.tollgate.model.Resource;
+import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TraceLine;
 import java.util.Comparator;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -92,7 +92,10 @@ final class Obstacles {
         String cause = placement.floor() == 0 ? "short_of_spare" : "overran";
         causes.merge(cause, new Cause(cause, 1, null, null), Cause::plus);
         if (slowedBy != null) {
-            blame(new Key(kind(slowedBy), name(slowedBy)), slowedBy, line.query().value());
+            blame(
+                    new Key(kind(slowedBy), name(slowedBy)),
+                    slowedBy,
+                    line.query().value());
         }
     }
 
@@ -206,7 +209,9 @@ final class Obstacles {
     /** The part of the tenant's {@code max_cores} that is kept for guarantees under it, in millicores. */
     private long keptUnder(String tenant) {
         int rest = estate.resourceIndex(KeptCores.restOf(tenant));
-        return rest == Estate.NONE ? 0 : coreQuota(tenant).capacity() - estate.resource(rest).capacity();
+        return rest == Estate.NONE
+                ? 0
+                : coreQuota(tenant).capacity() - estate.resource(rest).capacity();
     }
 
     private Resource coreQuota(String tenant) {
@@ -214,7 +219,6 @@ final class Obstacles {
     }
 
     /** An operator sets no pool, and no part of a quota, so each stands for the whole that it is a part of. */
-
     private Resource resource(Decision.Blocker blocker) {
         Resource resource = estate.resource(estate.resourceIndex(blocker.resource()));
         if (KeptCores.isRest(resource.name())) {
@@ -303,7 +307,7 @@ final class Obstacles {
         if (resource.kind() != Resource.Kind.QUOTA) {
             return resource.kind() == Resource.Kind.LINK ? Kind.LINK : Kind.SITE;
         }
-        
+
         if (CoreHours.isBudget(resource.name())) {
             return Kind.CORE_HOURS;
         }

@@ -143,15 +143,17 @@ public final class Chargeback {
     private Stream<UsageRow> departments() {
         Map<String, UsageRow> totals = new HashMap<>();
         for (Era era : eras) {
- of(era.usage, List.of()).priced(Grouping.TENANT).forEach(row -> {
- for (Tenant level = era.tenants.find(requireNonNull(row.tenant())); level != null; level = level.parent()) {
-                if (!level.children().isEmpty()) {
-                    totals.merge(level.name(), row.as(DEPARTMENT, level.name()), UsageRow::plus);
+            of(era.usage, List.of()).priced(Grouping.TENANT).forEach(row -> {
+                for (Tenant level = era.tenants.find(requireNonNull(row.tenant()));
+                        level != null;
+                        level = level.parent()) {
+                    if (!level.children().isEmpty()) {
+                        totals.merge(level.name(), row.as(DEPARTMENT, level.name()), UsageRow::plus);
+                    }
                 }
-            }
-        });
-}
- return totals.values().stream();
+            });
+        }
+        return totals.values().stream();
     }
 
     /** Each value over all tenants, and then what has no such label, so that the rows add up to the whole bill. */

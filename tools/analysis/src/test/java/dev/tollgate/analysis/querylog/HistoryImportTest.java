@@ -1,12 +1,11 @@
 package dev.tollgate.analysis.querylog;
 
-import dev.tollgate.testing.KnownBug;
-import dev.tollgate.model.Actual;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.TraceReader;
+import dev.tollgate.model.Actual;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
@@ -23,6 +22,7 @@ import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replay.ReplaySummary;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -63,7 +63,8 @@ class HistoryImportTest {
                 admitAt(0.25, 1, query("metered", "t", 2)),
                 admitAt(0, 2, query("heedless", "t", 1)),
                 release(10, "heedless"),
-                new Event.Release(0, START.plusSeconds(20), "told", Lease.State.COMPLETED, new Actual(null, null, null, 5.0)),
+                new Event.Release(
+                        0, START.plusSeconds(20), "told", Lease.State.COMPLETED, new Actual(null, null, null, 5.0)),
                 release(21, "metered"),
                 admit(22, query("other", "t", 1)),
                 release(23, "other"),
@@ -104,7 +105,8 @@ class HistoryImportTest {
     @KnownBug("NEW5180")
     void aQueryThatWasAdmittedAfterAWaitKeepsOnlyTheRestOfItsDeadline() throws IOException {
         // Nothing else is held, and yet it has a floor of a half for 10 s of work. So 20 s of its 60 were left.
-        TraceLine line = trace(admitAt(0.5, 40, query("q", "t", 1).withFinishWithinS(60.0)), release(60, "q")).get(0);
+        TraceLine line = trace(admitAt(0.5, 40, query("q", "t", 1).withFinishWithinS(60.0)), release(60, "q"))
+                .get(0);
 
         assertThat(line.withWaitLeft(estate(20)).query().finishWithinS()).isLessThan(21);
     }

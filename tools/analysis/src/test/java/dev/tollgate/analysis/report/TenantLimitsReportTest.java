@@ -39,7 +39,9 @@ class TenantLimitsReportTest {
     void coreHoursAreNamedAndNotSizedOnMinutes() {
         Report report = report("{name: team, max_daily_core_hours: 0.5}", every(20, 12, TEN_CORES));
 
-        assertThat(report.runs().get(0).causes()).extracting(Obstacles.Cause::name).containsExactly("core_hours");
+        assertThat(report.runs().get(0).causes())
+                .extracting(Obstacles.Cause::name)
+                .containsExactly("core_hours");
         assertThat(report.changes().tooShortForBudget()).isTrue();
         assertThat(report.changes().tried()).noneMatch(change -> change.contains("max_daily_core_hours"));
     }
@@ -59,7 +61,9 @@ class TenantLimitsReportTest {
     void anInheritedCapIsLiftedWhereItIsSet() {
         Report report = report("{name: dept, max_lease_s: 5}, {name: team, parent: dept}", every(20, 3, TEN_CORES));
 
-        assertThat(report.changes().best()).extracting(Report.Change::description).containsExactly("Remove the max_lease_s of the tenant dept");
+        assertThat(report.changes().best())
+                .extracting(Report.Change::description)
+                .containsExactly("Remove the max_lease_s of the tenant dept");
     }
 
     @Test
@@ -67,8 +71,12 @@ class TenantLimitsReportTest {
         Report report = report("{name: dept, max_run_s: 10}, {name: team, parent: dept}", every(20, 3, TEN_CORES));
 
         assertThat(report.totals().get(0).refusedPercent()).isEqualTo(100);
-        assertThat(report.runs().get(0).causes()).extracting(Obstacles.Cause::name).containsExactly("max_run_s");
-        assertThat(report.changes().best()).extracting(Report.Change::description).containsExactly("Remove the max_run_s of the tenant dept");
+        assertThat(report.runs().get(0).causes())
+                .extracting(Obstacles.Cause::name)
+                .containsExactly("max_run_s");
+        assertThat(report.changes().best())
+                .extracting(Report.Change::description)
+                .containsExactly("Remove the max_run_s of the tenant dept");
     }
 
     private static List<TraceLine> every(int gapS, int count, Query query) {
@@ -86,8 +94,10 @@ class TenantLimitsReportTest {
                 tenants: [%s]
                 """.formatted(tenants);
         ReportScenario now = ReportScenario.of(
-                Documents.parse(yaml.getBytes(StandardCharsets.UTF_8), Topology.class), ReplayOptions.named("tollgate"));
+                Documents.parse(yaml.getBytes(StandardCharsets.UTF_8), Topology.class),
+                ReplayOptions.named("tollgate"));
         Comparison comparison = new Comparison(trace, line -> {});
-        return comparison.report("", now, false, comparison.record(Map.of("now", now), ReplayObserver.NONE), null, null);
+        return comparison.report(
+                "", now, false, comparison.record(Map.of("now", now), ReplayObserver.NONE), null, null);
     }
 }

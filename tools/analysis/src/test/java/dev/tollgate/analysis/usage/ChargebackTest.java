@@ -1,6 +1,5 @@
 package dev.tollgate.analysis.usage;
 
-import dev.tollgate.model.TenantTree;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
@@ -9,6 +8,7 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.TenantTree;
 import dev.tollgate.model.Topology;
 import java.io.IOException;
 import java.util.List;

@@ -12,7 +12,23 @@ class UsageTextTest {
     @Test
     void joinersAreKeptAndOtherHiddenCharactersAreNot() throws IOException {
         List<UsageRow> rows = List.of(new UsageRow(
-                "tenant", "a\u200Cb\u200Dc\u202E", null, 1, 0, 0, 0, 0, null, null, Map.of(), null, null, null, 0, null, Map.of()));
+                "tenant",
+                "a\u200Cb\u200Dc\u202E",
+                null,
+                1,
+                0,
+                0,
+                0,
+                0,
+                null,
+                null,
+                Map.of(),
+                null,
+                null,
+                null,
+                0,
+                null,
+                Map.of()));
         assertThat(UsageText.csv(rows, false)).contains("a\u200Cb\u200Dc\uFFFD");
     }
 
