@@ -1,13 +1,13 @@
-# NEW5181. A replay counts a slowed query that is resized as missed
+# NEW5181. A replay counted a slowed query that is resized as missed
 
-Status: open
+Status: fixed
 
 **Found by.** A model's reading, while it fixed the bugs of the offline tools.
 
-**How it showed.** Only in a test. A query with a floor under 1 and its replacement count as one miss, though the replacement ends in time. With a full reservation they count as none.
+**How it showed.** Only in a test. A query with a floor under 1 and its replacement counted as one miss, though the replacement ends in time. With a full reservation they count as none.
 
-**Cause.** `Speeds.release` ends the old query as unfinished, whatever released it.
+**Cause.** `Speeds.release` ended the old query as unfinished, whatever released it.
 
-**Cure to try.** Tell a replacement from a stop in `Run.Listener`, and count the line once. The bill and the `--speeds` file must follow. It was not tried.
+**Fix.** The cluster's replay and the baselines tell the tally of a replacement. The old query counts as done, and pays for the share that it ran, as before.
 
-**Expected failure.** `TenantLimitsReplayTest.aSlowedQueryThatIsResizedIsNotMissed`.
+**Test.** `TenantLimitsReplayTest.aSlowedQueryThatIsResizedIsNotMissed`.

@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `HistoryImportTest.aSlowedQueryRunsForItsWorkAndNotItsTimeOnTheClock`, `aQueryThatWasStoppedNeedsMoreThanItHad`, and `ReplayAgreesIT`.
 
-A slowed query that is resized still counts as missed in a replay: [NEW5181](bug-NEW5181-replaced-slowed-query-is-missed.md).
+Reading the same code showed [NEW5181](bug-NEW5181-replaced-slowed-query-is-missed.md).

@@ -8,7 +8,6 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
-import dev.tollgate.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -58,15 +57,16 @@ class TenantLimitsReplayTest {
                 .isEqualTo(5);
     }
 
-    @Test
-    @KnownBug("NEW5181")
-    void aSlowedQueryThatIsResizedIsNotMissed() {
+    @ParameterizedTest
+    @ValueSource(strings = {"tollgate", "fair"})
+    void aSlowedQueryThatIsResizedIsNotMissed(String policy) {
         List<TraceLine> trace = List.of(
                 new TraceLine(0, 12, query("small", 10, 60).withFinishWithinS(600.0)),
                 new TraceLine(
                         10, 20, query("large", 20, 60).withFinishWithinS(600.0).withReplaces("small")));
 
-        assertThat(replay("tollgate", UNLIMITED, trace).missed()).isZero();
+        assertThat(replay(policy, UNLIMITED, trace).missed()).isZero();
+        assertThat(replay(policy, UNLIMITED, trace).workOnTimePercent()).isEqualTo(100);
     }
 
     @ParameterizedTest
