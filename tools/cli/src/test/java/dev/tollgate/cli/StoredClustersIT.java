@@ -90,7 +90,7 @@ class StoredClustersIT {
                                     == FeatureLevel.LATEST))
                     .as("the feature level rises")
                     .isTrue();
-            awaitSegments(cluster);
+            awaitSegments(cluster, release.equals("372f7f3c") ? "history_segment_bytes" : "history_segments");
             eventsReadTheSame();
             held.clear();
             recordsReadTheSame();
@@ -146,8 +146,8 @@ class StoredClustersIT {
         url = replicas.get(0).url();
     }
 
-    /** From then on, the old events are read from their copies. */
-    private void awaitSegments(LocalCluster cluster) throws IOException, InterruptedException {
+    /** From then on, the old events are read from their copies. A migration seals its segments, and a short history that began in one has sealed none. */
+    private void awaitSegments(LocalCluster cluster, String gauge) throws IOException, InterruptedException {
         for (Node node : cluster.nodes().serving()) {
             if (node.role().equals("replica") && CELLS.contains(node.cell())) {
                 HttpRequest metrics = HttpRequest.newBuilder(URI.create(node.url() + "/metrics"))
@@ -156,8 +156,7 @@ class StoredClustersIT {
                             String text = http.sendAsync(metrics, HttpResponse.BodyHandlers.ofString())
                                     .join()
                                     .body();
-                            return text.contains("history_unmigrated_events 0.0")
-                                    && !text.contains("history_segments 0.0");
+                            return text.contains("history_unmigrated_events 0.0") && !text.contains(gauge + " 0.0");
                         }))
                         .as("%s has its history in segments", node.name())
                         .isTrue();
