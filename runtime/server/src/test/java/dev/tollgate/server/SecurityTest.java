@@ -129,6 +129,7 @@ class SecurityTest {
         var replies = List.of(
                 tenant.send("GET", path, ""),
                 tenant.send("POST", path + "/cancel", ""),
+                tenant.send("POST", path + "/cancel", "{\"holder\": \"not the holder\"}"),
                 controller.send("POST", path + "/complete", named));
         for (int i = 0; i < replies.size(); i++) {
             leader.held.take().reply().accept(ScriptedReplica.admission(id));

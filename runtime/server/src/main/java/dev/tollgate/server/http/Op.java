@@ -3,6 +3,7 @@ package dev.tollgate.server.http;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Exchange;
+import dev.tollgate.model.Holder;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
@@ -60,7 +61,7 @@ record Op(
     /** Throws a {@link HttpRefusal} if the ID is not the caller's. */
     Request request(Caller caller, Deadline deadline) {
         caller.checkOwns(id);
-        if (holder != null || op == Exchange.Op.RENEW) {
+        if ((holder != null && !holder.equals(Holder.ANOTHER)) || op == Exchange.Op.RENEW) {
             caller.checkMayHold("id", id);
         }
         return switch (op) {
