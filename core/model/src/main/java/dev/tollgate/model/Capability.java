@@ -140,6 +140,9 @@ public enum Capability {
     /** A relay claims its site's allowance in the ledger before the first byte, and its margin is billed. */
     CLAIMED_ALLOWANCES(FeatureLevel.FIVE),
 
+    /** A relay that counts money is told its links' prices, and pays at first only for each link's share and margin. */
+    PRICED_ALLOWANCES(FeatureLevel.SIX),
+
     /** The leader logs its cell's outages and the steps of its date, so that reports need not infer them. */
     STATED_TIME(FeatureLevel.FIVE),
 
@@ -165,7 +168,13 @@ public enum Capability {
     DISCLAIMED_ENDINGS(FeatureLevel.SIX),
 
     /** A record says when only its tenant made a query preemptible, and then does not tell its caller to run. */
-    UNRESERVED_LEASES(FeatureLevel.SIX);
+    UNRESERVED_LEASES(FeatureLevel.SIX),
+
+    /** Each replica notes in the archive which store it reads, so a restore can tell the original from a copy. */
+    NOTED_READERS(FeatureLevel.SIX),
+
+    /** A fence states what had been heard of its cell, and is refused if that has changed. */
+    DATED_FENCES(FeatureLevel.SIX);
 
     private final int level;
 

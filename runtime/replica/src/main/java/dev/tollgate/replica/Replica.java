@@ -31,6 +31,7 @@ import dev.tollgate.replica.archive.Grace;
 import dev.tollgate.replica.archive.WholeHistory;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.raft.machine.ConsensusListener;
+import dev.tollgate.replica.raft.machine.Pulse;
 import dev.tollgate.replica.raft.peers.CoreSupply;
 import dev.tollgate.replica.raft.peers.Duty;
 import dev.tollgate.replica.raft.peers.Members;
@@ -105,6 +106,7 @@ public final class Replica implements AutoCloseable {
     private final WholeHistory history;
     private final EarlierGenerations earlierGenerations;
     private final @Nullable Archiver archiver;
+    private final HistoryComparison comparison;
     private final Grace grace;
 
     /** Returns once it listens. It takes part once it has heard from the cell's other replicas. */
@@ -131,6 +133,8 @@ public final class Replica implements AutoCloseable {
         inquiries.start();
         if (archiver != null) {
             archiver.start();
+        } else {
+            comparison.start();
         }
     }
 
@@ -141,7 +145,7 @@ public final class Replica implements AutoCloseable {
         cell = config.founding().cells().get(index);
         Members members = Members.of(config, cell);
         data = new DataFolder(Path.of(requireNonNull(config.dataDir())), Identity.of(config.founding(), cell.name()));
-        grace = new Grace(data.graceFile());
+        grace = new Grace(data.graceFile(), config.name());
         try {
             claim = data.claim();
         } catch (FileSystemException fault) {
@@ -171,6 +175,7 @@ public final class Replica implements AutoCloseable {
                         data.scratch().resolve("uploads"),
                         grace,
                         requireNonNull(config.archive()).graceOrDefaultS());
+        comparison = new HistoryComparison(consensus);
         heapShare = new HeapShare(config.name(), () -> consensus.activity().leaseBytes());
         leaderThread = new LeaderThread(
                 consensus,
@@ -413,6 +418,7 @@ public final class Replica implements AutoCloseable {
         inquiries.close();
         records.close();
         archivedRecords.close();
+        comparison.close();
         stopped.complete(null);
         try (claim;
                 archive;
@@ -507,6 +513,11 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
+        public boolean hasArchivedVersion(long version) {
+            return archiver != null && archiver.hasVersion(version);
+        }
+
+        @Override
         public List<Problem> archiveProblems() {
             LedgerView view = ledger;
             return archive == null && view != null && view.progress().archived() != null
@@ -598,6 +609,11 @@ public final class Replica implements AutoCloseable {
         @Override
         public @Nullable Path leaderThread() {
             return leaderThread.procFolder;
+        }
+
+        @Override
+        public @Nullable Pulse leaderPulse() {
+            return leaderThread.pulse(records.reads());
         }
 
         @Override

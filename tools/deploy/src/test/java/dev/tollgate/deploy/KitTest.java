@@ -22,6 +22,7 @@ import dev.tollgate.model.Topology;
 import dev.tollgate.model.TopologyView;
 import dev.tollgate.transport.ConfigFile;
 import dev.tollgate.transport.ExposedFolder;
+import dev.tollgate.transport.NodeCertificates;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.transport.Peers;
 import dev.tollgate.transport.Tls;
@@ -250,6 +251,28 @@ class KitTest {
     }
 
     @Test
+    void aReplacedMachinesCertificatesAreAllRevokedAStandbysToo() throws Exception {
+        asked = new Founding(null, null, Map.of(), new Resilience(null, 1, null));
+        List<Seat> seats = write("a", "b", "c").toStart();
+        assertThat(seats).allMatch(seat -> seat.name().matches(NodeCertificates.NODE_NAME));
+        Seat standby = seats.stream()
+                .filter(seat -> seat.member().standby())
+                .findFirst()
+                .orElseThrow();
+
+        sites.put(
+                standby.member().site(),
+                sites.get(standby.member().site()).stream()
+                        .map(host -> host.equals(standby.host()) ? "new.test" : host)
+                        .toList());
+        List<Seat> dropped = write("a", "b", "c").toStop();
+
+        assertThat(dropped).contains(standby);
+        assertThat(Revocations.read(out.resolve("revoked.json")).validFromBefore())
+                .containsOnlyKeys(dropped.stream().map(Seat::name).toList());
+    }
+
+    @Test
     void aChangeOfReplicasThatCouldLoseRecordsIsRefused() throws Exception {
         write("a", "b", "c");
         asked = new Founding(null, null, Map.of("all", List.of("a", "a", "a")));
@@ -265,7 +288,8 @@ class KitTest {
     @Test
     void aSecondRunChangesNothing() throws Exception {
         write("a", "b", "c");
-        assertThat(write("a", "b", "c")).isEqualTo(new Kit.Changes(List.of(), List.of(), Set.of(), List.of(), null));
+        assertThat(write("a", "b", "c"))
+                .isEqualTo(new Kit.Changes(List.of(), List.of(), List.of(), List.of(), Set.of(), List.of(), null));
     }
 
     @Test
@@ -361,9 +385,8 @@ class KitTest {
         asked = new Founding(null, null, Map.of("all", List.of("a", "b", "d")));
         Kit.Changes changes = write("a", "b", "c", "d");
         assertThat(List.of(changes.toStop(), changes.toStart()))
-                .allSatisfy(seats -> assertThat(seats)
-                        .extracting(Seat::name)
-                        .containsExactly("all-replica-3", "c-relay-1", "d-relay-1"));
+                .allSatisfy(seats -> assertThat(seats).extracting(Seat::name).containsExactly("all-replica-3"));
+        assertThat(changes.toRestart()).extracting(Seat::name).containsExactly("c-relay-1", "d-relay-1");
     }
 
     @Test
@@ -539,7 +562,8 @@ class KitTest {
         Kit.Changes added = Kit.write(
                 out, order, null, Kit.RunningCluster.UNREACHABLE, new ArchiveChoice("s3://old", "keys"), changes -> {});
 
-        assertThat(added.toStop()).isEqualTo(replicas);
+        assertThat(added.toRestart()).isEqualTo(replicas);
+        assertThat(added.toStop()).isEmpty();
         assertThat(Kit.write(out, order).changedHosts()).isEmpty();
         for (Seat replica : replicas) {
             assertThat(Path.of(config(replica).archive().credentialsFile())).hasContent("keys");

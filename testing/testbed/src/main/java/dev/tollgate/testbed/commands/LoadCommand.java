@@ -10,6 +10,7 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.TraceReader;
 import dev.tollgate.model.Catalog;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TraceLine;
 import dev.tollgate.testbed.execution.Driver;
 import dev.tollgate.testbed.execution.FreeForAll;
@@ -112,10 +113,8 @@ final class LoadCommand extends ClientCommand {
             startS = line.atS() < TraceLine.LEAST_UNIX_TIME_S ? 0 : line.atS();
         }
         // The cluster is taken to give the wait that the query has used up.
-        Query query = line.waitedS() == null
-                ? line.query()
-                : line.query()
-                        .withMaxWaitS(Math.max(Query.NO_WAIT_S, line.query().maxWaitS() - line.waitedS()));
+        Query query =
+                line.withWaitLeft(TenantLimit.named(TenantLimit.OTHERS).build()).query();
         return new TraceLine(line.atS() - startS, line.runsS(), line.time(), query);
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Query;
+import dev.tollgate.model.Resource;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TraceLine;
 import java.util.ArrayList;
@@ -13,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * As much of a trace as can be replayed several times in a few minutes: all of it, or else slices of ten minutes that
@@ -65,8 +67,9 @@ public final class Excerpt {
 
     private Excerpt(Estate estate, boolean whole) {
         this.estate = estate;
-        hasBudgets = estate.topology().tenants().stream()
-                .anyMatch(tenant -> tenant.maxDailyUsd() != null || tenant.maxMonthlyUsd() != null);
+        hasBudgets = IntStream.range(0, estate.resourceCount())
+                .mapToObj(estate::resource)
+                .anyMatch(Resource::isBudget);
         keepsAll = whole || hasBudgets;
         effortPerQuery = 0.6 + estate.siteCount() / 30.0;
         // Every two cells exchange news of every resource, whether or not a query comes.
@@ -210,12 +213,18 @@ public final class Excerpt {
         return Math.max(1, spanS);
     }
 
-    /** A query with a deadline may run as slowly as its planned time just allows. */
+    /**
+     * A query with a deadline may run as slowly as its planned time just allows, or wait for spare until then. Nothing bounds a
+     * preemptible one with none, so the later lulls are left to the replay, which skips them once nothing runs.
+     */
     private double longestStayS(TraceLine line) {
         Query query = line.query();
         TenantLimit rules = estate.rulesOf(query.tenant());
         Double withinS = rules.finishWithinS(query);
-        return rules.longestWaitS(query) + line.runsS() * (withinS == null ? 1 : withinS / query.durationS());
+        if (withinS == null) {
+            return estate.isPreemptible(query) ? Double.POSITIVE_INFINITY : rules.longestWaitS(query) + line.runsS();
+        }
+        return Math.max(withinS, rules.longestWaitS(query) + line.runsS() * withinS / query.durationS());
     }
 
     /**
