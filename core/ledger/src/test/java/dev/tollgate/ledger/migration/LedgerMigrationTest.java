@@ -16,6 +16,7 @@ import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.Lease;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -110,6 +111,16 @@ class LedgerMigrationTest {
     void anAdmissionThatALaterRejectionOverrulesIsNotKept() {
         lapseBeside(false, 35);
         assertThat(old.admit("rest", "other", 88, null)).isFalse();
+
+        assertThat(old.migrate(checkpoint).history().find("rest")).isEqualTo(old.history.find("rest"));
+    }
+
+    @Test
+    @KnownBug("MA17")
+    void anAdmissionThatWasRefusedAndThenCancelledIsNotKept() {
+        lapseBeside(false, 35);
+        old.apply(OldCell.admission("rest", "other", 88, null));
+        old.apply(new Entry.Cancel("rest"));
 
         assertThat(old.migrate(checkpoint).history().find("rest")).isEqualTo(old.history.find("rest"));
     }
