@@ -124,7 +124,8 @@ final class Accounts {
         return capacityInForce.toArray();
     }
 
-    LedgerView books(long clockMs, int liveLeases, int replacedLeases, LogProgress progress, EventDates dates) {
+    LedgerView books(
+            long clockMs, RunTime runTime, int liveLeases, int replacedLeases, LogProgress progress, EventDates dates) {
         return new LedgerView(
                 estate,
                 cell,
@@ -132,6 +133,7 @@ final class Accounts {
                 loans.copy(),
                 fences,
                 clockMs,
+                runTime,
                 dateMs,
                 provenDate,
                 events.tally(),

@@ -1,6 +1,6 @@
 package dev.tollgate.ledger;
 
-import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.CoreHours;
@@ -9,155 +9,195 @@ import dev.tollgate.model.Lease;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Reasons;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Charges tenants' budgets of {@link CoreHours} for what ran: reserved cores by lease time, and spare as the sites tell.
- * A query pays its plan at admission, and gets back what it has not used. What it uses beyond that is owed, until the
- * leader has the budget to pay it, if need be on a later day. Amounts are millicore-seconds.
+ * Charges tenants' budgets of {@link CoreHours} for the cores that are reserved or kept, by {@link RunTime}, and for spare as the
+ * sites tell. A query pays its plan at admission, and gets back what it has not used. What it uses beyond that is in {@link
+ * Arrears} until the leader pays it, if need be on a later day.
+ *
+ * <p>No holder is promised more than {@link CoreHours#CREDIT_MS} past what is paid. The ledger holds to that by itself, so a
+ * leader that cannot pay, as when the budget's owner is silent, needs to do nothing for the query to end.
  */
 public final class CoreHourTabs {
     private static final long RECOUNT_MS = 2000;
     private static final int MOST_COUNTED_AT_ONCE = 5000;
-    private static final long NEVER = Long.MAX_VALUE;
+
+    /** A debt this old stops its queries, so that their records say why before their promises run out. */
+    private static final long LONGEST_DEBT_MS = 60_000;
+
+    /** A stored format. */
+    public record Stored(List<Tab> tabs, List<Arrears.Debt> debts, List<Successors.Step> replacements) {}
 
     /**
-     * One live lease's. It is a stored format.
+     * What the leader needs.
      *
-     * @param budgets the names of those that it was admitted under. No other is charged for it, or stops it.
-     * @param millicores those that it has reserved
-     * @param left of its plan
-     * @param paidTo the budgets that have the plan. None if the day was in doubt, since the bill may then change its day.
-     * @param dueMs the lease time at which it is next counted
+     * @param owed by the budget's name
+     * @param dueAt when a count is due
+     * @param changed the tabs of live queries that have changed other than by time; for an opening, all of them
      */
-    public record Tab(
-            String id,
-            List<String> budgets,
-            long millicores,
-            long left,
-            List<Integer> paidTo,
-            long day,
-            long countedMs,
-            long dueMs) {
-        private Tab counted(long newLeft, long newCountedMs, long newDueMs) {
-            return new Tab(id, budgets, millicores, newLeft, paidTo, day, newCountedMs, newDueMs);
-        }
-
-        private long digest() {
-            return Digests.of(
-                    31L * id.hashCode() + budgets.hashCode(),
-                    millicores,
-                    left,
-                    paidTo.hashCode(),
-                    day,
-                    countedMs,
-                    dueMs);
-        }
-    }
-
-    /** A stored format. {@code owed} goes by the budget's name. */
-    public record Stored(List<Tab> tabs, Map<String, Long> owed, List<Successors.Step> replacements) {
-        public Stored {
-            replacements = requireNonNullElse(replacements, List.of());
-        }
-    }
-
-    /** What the leader needs: by the budget's name what is owed, and the lease time at which a count is due. */
-    public record Debts(Map<String, Long> owed, long dueMs) {}
+    public record Debts(Map<String, Long> owed, RunTime dueAt, List<Tab> changed) {}
 
     private final Accounts accounts;
     private final Spending spending;
+    private final LeaseManager leaseManager;
     private final Leases leases;
-    private final BiConsumer<String, Lease.Preempted> stop;
+    private final SpareBook stops;
+
     private final Map<String, Tab> byId = new HashMap<>();
     private final NavigableSet<Tab> byDue =
-            new TreeSet<>(Comparator.comparingLong(Tab::dueMs).thenComparing(Tab::id));
-    private final Map<String, Long> owed = new TreeMap<>();
+            new TreeSet<>(Comparator.<Tab, RunTime>comparing(Tab::dueAt).thenComparing(Tab::id));
+    private final Arrears arrears;
     private final Successors successors = new Successors();
+    private final List<Tab> changed = new ArrayList<>();
+
+    /** No tab has a later day. */
+    private long latestDay;
+
     private long sumOfDigests;
 
-    /** {@code stop} lets a lease run out. */
     CoreHourTabs(
-            @Nullable Stored stored,
-            Accounts accounts,
-            Spending spending,
-            Leases leases,
-            BiConsumer<String, Lease.Preempted> stop) {
+            @Nullable Stored stored, Accounts accounts, Spending spending, LeaseManager leaseManager, SpareBook stops) {
         this.accounts = accounts;
         this.spending = spending;
-        this.leases = leases;
-        this.stop = stop;
+        this.leaseManager = leaseManager;
+        this.stops = stops;
+        leases = leaseManager.leases();
+        arrears = new Arrears(stored == null ? List.of() : stored.debts);
         if (stored != null) {
             stored.tabs.forEach(this::put);
-            stored.owed.forEach(this::addOwed);
+            stored.tabs.forEach(this::limitLease);
             stored.replacements.forEach(successors::add);
+        }
+    }
+
+    /** At the upgrade. What the leases have been promised stands. */
+    void inherit(LevelFiveTabs.Stored old) {
+        RunTime now = leases.runTime();
+        old.owed().forEach((budget, amount) -> arrears.owe(budget, amount, now));
+        old.replacements().forEach(successors::add);
+        for (LevelFiveTabs.Tab tab : old.tabs()) {
+            Leases.Held held = requireNonNull(leases.find(tab.id()));
+            long fullSpeed = held.run == null ? tab.millicores() : Math.round(held.run.cores() * 1000);
+            putChanged(covered(charged(
+                    new Tab(
+                            tab.id(),
+                            tab.budgets(),
+                            Tab.Room.ofLive(tab.millicores(), fullSpeed),
+                            new Tab.Prepaid(tab.left(), 0, tab.left(), tab.paidTo(), tab.day()),
+                            new Tab.Cover(now, held.deadlineMs(), held.lengthMs > CoreHours.CREDIT_MS, null),
+                            new RunTime(tab.countedMs()),
+                            now),
+                    0)));
+            limitLease(requireNonNull(byId.get(tab.id())));
         }
     }
 
     @Nullable
     Stored stored() {
-        List<Successors.Step> replacements = successors.stored();
-        return byId.isEmpty() && owed.isEmpty() && replacements.isEmpty()
-                ? null
-                : new Stored(List.copyOf(byDue), new TreeMap<>(owed), replacements);
+        Stored stored = new Stored(List.copyOf(byDue), arrears.stored(), successors.stored());
+        return stored.tabs.isEmpty() && stored.debts.isEmpty() && stored.replacements.isEmpty() ? null : stored;
     }
 
     long digest() {
-        return sumOfDigests + successors.digest();
+        return sumOfDigests + arrears.digest() + successors.digest();
     }
 
-    Debts debts() {
+    void beginBatch() {
+        changed.clear();
+    }
+
+    Debts debts(boolean opening) {
         return new Debts(
-                owed.isEmpty() ? Map.of() : new TreeMap<>(owed), byDue.isEmpty() ? NEVER : byDue.first().dueMs);
+                arrears.owed(),
+                byDue.isEmpty() ? RunTime.NEVER : byDue.first().dueAt(),
+                opening ? byDue.stream().filter(tab -> tab.room().live()).toList() : List.copyOf(changed));
     }
 
-    /** Call it before the query that it replaces is released. {@code plan} is what the admission has paid. */
-    void open(Query query, Placement placement, Claims plan) {
-        Tab old = query.replaces() == null ? null : take(query.replaces());
+    /** What the query must pay to be admitted. */
+    long dueFrom(Query query, Leases.@Nullable Held old) {
+        if (old == null) {
+            return CoreHours.planned(query);
+        }
         List<String> budgets = budgetsOf(query.tenant());
-        if (old == null && budgets.isEmpty()) {
+        return Tab.dueFrom(
+                query, old.run, byId.get(old.id), budgets, arrears.oldestOf(budgets) != null, leases.runTime());
+    }
+
+    /** Call it before the query that it replaces is released, and {@link #granted} once its lease exists. */
+    void open(Query query, Placement placement, Leases.@Nullable Held replaced, Claims paid) {
+        Tab old = replaced == null ? null : takeCharged(replaced.id);
+        boolean goesOn = replaced != null && !Tab.grows(query, replaced.run);
+        List<String> present = budgetsOf(query.tenant());
+        List<String> budgets = !goesOn ? present : old == null ? List.of() : old.budgets();
+        if (replaced != null && !present.isEmpty()) {
+            successors.add(new Successors.Step(replaced.id, query.id(), leases.clockMs()));
+        }
+        if (old != null && !old.budgets().equals(budgets)) {
+            refund(old);
+        }
+        if (budgets.isEmpty()) {
             return;
         }
-        long now = leases.clockMs();
-        if (old != null) {
-            successors.add(new Successors.Step(old.id, query.id(), now));
-        }
-        long millicores = placement.reserved().millicores().values().stream()
+        Tab line = old != null && old.budgets().equals(budgets) ? old : null;
+        RunTime now = leases.runTime();
+        long reserved = placement.reserved().millicores().values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
-        long day = BillingPeriod.DAY.at(accounts.latestDateMs());
-        boolean dayIsKnown = day == BillingPeriod.DAY.at(accounts.earliestDateMs());
-        List<Integer> paidTo =
-                dayIsKnown ? Arrays.stream(plan.resources()).boxed().toList() : List.of();
-        long left = old == null ? CoreHours.planned(query) : charged(old, 0).left;
-        // A line of short replacements is counted as often as one long query.
-        long dueMs = Math.min(old == null ? NEVER : old.dueMs, dueMs(millicores, left));
-        put(new Tab(
+        Tab.Cover cover = new Tab.Cover(
+                old != null && (goesOn || old.cover().stoppedBy() != null)
+                        ? old.cover().until()
+                        : now,
+                0,
+                query.leaseS() * 1000 > CoreHours.CREDIT_MS
+                        || (old != null && old.cover().longLease()),
+                old == null ? null : old.cover().stoppedBy());
+        Tab tab = covered(new Tab(
                 query.id(),
                 budgets,
-                millicores,
-                left,
-                old == null ? paidTo : old.paidTo,
-                old == null ? day : old.day,
+                Tab.Room.ofLive(reserved, Math.round(query.cores() * 1000)),
+                goesOn && old != null ? old.prepaid() : prepaid(paid, line),
+                cover,
                 now,
-                dueMs));
+                now));
+        // A line of short replacements is counted as often as one long query.
+        putChanged(old == null ? tab : tab.dueAt(tab.dueAt().min(old.dueAt())));
     }
 
-    void close(String id) {
+    void granted(String id) {
+        Tab tab = byId.isEmpty() ? null : byId.get(id);
+        if (tab != null) {
+            limitLease(tab);
+            String budget = tab.cover().stoppedBy();
+            if (budget != null) {
+                stops.stopped(id, new Lease.Preempted(Reasons.OVER_BUDGET, budget));
+            }
+        }
+    }
+
+    /** The room that the query's line keeps has changed. */
+    void keeps(String id, long millicores, boolean any) {
+        Tab tab = takeCharged(id);
+        if (tab != null) {
+            Tab.Prepaid paid = tab.prepaid();
+            putOrClose(tab.with(tab.room().keeping(millicores, any))
+                    .with(any ? paid : paid.with(paid.left() + paid.pledged(), 0)));
+        }
+    }
+
+    void released(String id) {
         successors.forgetOld(leases.clockMs());
-        Tab tab = take(id);
-        long left = tab == null ? 0 : charged(tab, 0).left;
-        if (tab != null && left > 0) {
-            tab.paidTo.forEach(budget -> spending.refund(Claims.of(budget, left), tab.day));
+        Tab tab = takeCharged(id);
+        if (tab != null) {
+            putOrClose(tab.with(tab.room().ended()));
         }
     }
 
@@ -166,98 +206,190 @@ public final class CoreHourTabs {
      * that has ended has left no tab, so its last note goes to the tenant's present budgets.
      */
     void chargeSpare(String id, String tenant, long millicoreS) {
-        Tab tab = take(successors.latestOf(id));
+        String latest = successors.latestOf(id);
+        Tab tab = take(latest);
         if (tab != null) {
-            Tab next = charged(tab, millicoreS);
-            put(next.counted(
-                    next.left, next.countedMs, Math.min(tab.dueMs, next.left == 0 ? leases.clockMs() : next.dueMs)));
-        } else if (leases.find(id) == null) {
+            putOrClose(charged(tab, millicoreS));
+        } else if (leases.find(latest) == null) {
             owe(budgetsOf(tenant), millicoreS);
         }
     }
 
-    Outcome count(Entry.CountCoreHours count, long timeMs) {
-        Estate estate = accounts.estate();
-        for (String name : List.copyOf(owed.keySet())) {
-            int budget = estate.resourceIndex(name);
-            long amount = Math.min(owed.getOrDefault(name, 0L), count.paid().amountOf(budget));
-            if (estate.isLifted(budget)) {
-                addOwed(name, -owed.getOrDefault(name, 0L));
-            } else if (amount > 0 && accounts.obstacle(Claims.of(budget, amount), Claims.NONE) == null) {
-                spending.add(Claims.of(budget, amount), timeMs);
-                addOwed(name, -amount);
+    /** A bill that was made while the day was in doubt moves back to the latest day that is proven since, and so does its tab. */
+    void dateProven() {
+        long day = BillingPeriod.DAY.at(accounts.latestDateMs());
+        if (day < latestDay) {
+            latestDay = day;
+            for (Tab tab : List.copyOf(byDue)) {
+                Tab.Prepaid paid = tab.prepaid();
+                if (paid.day() > day) {
+                    take(tab.id());
+                    put(tab.with(new Tab.Prepaid(paid.left(), paid.pledged(), paid.refundable(), paid.paidTo(), day)));
+                }
             }
         }
+    }
+
+    Outcome count(Entry.CountCoreHours count, long timeMs) {
+        arrears.owed().forEach((name, owed) -> pay(name, owed, count.paid(), timeMs));
         for (int counted = 0;
-                counted < MOST_COUNTED_AT_ONCE && !byDue.isEmpty() && byDue.first().dueMs <= leases.clockMs();
+                counted < MOST_COUNTED_AT_ONCE
+                        && !byDue.isEmpty()
+                        && !byDue.first().dueAt().isAfter(leases.runTime());
                 counted++) {
-            Tab tab = byDue.first();
-            take(tab.id);
-            Tab next = charged(tab, 0);
-            // One on spare alone is looked at again too, since the budget is called spent only after a wait.
-            put(next.left == 0 ? next.counted(0, next.countedMs, leases.clockMs() + RECOUNT_MS) : next);
-            if (next.left == 0) {
-                stopIfSpent(next, count.spent());
-            }
+            recount(requireNonNull(takeCharged(byDue.first().id())), count.spent());
         }
         return Accounts.DONE;
     }
 
-    private void stopIfSpent(Tab tab, List<Integer> spent) {
-        tab.budgets.stream()
-                .filter(budget -> spent.contains(accounts.estate().resourceIndex(budget)))
-                .findFirst()
-                .ifPresent(budget -> stop.accept(tab.id, new Lease.Preempted(Reasons.OVER_BUDGET, budget)));
+    private void pay(String name, long owed, Claims offered, long timeMs) {
+        int budget = accounts.estate().resourceIndex(name);
+        long amount = Math.min(owed, offered.amountOf(budget));
+        if (isLifted(name)) {
+            arrears.pay(name, owed, leases.runTime());
+        } else if (amount > 0 && accounts.obstacle(Claims.of(budget, amount), Claims.NONE) == null) {
+            spending.add(Claims.of(budget, amount), timeMs);
+            arrears.pay(name, amount, leases.runTime());
+        }
     }
 
-    /** The tab after its reserved cores until now, and that much spare. */
+    private void recount(Tab charged, List<Integer> spent) {
+        Tab tab = covered(charged);
+        if (tab.budgets().stream().anyMatch(this::isLifted)) {
+            // If it came back it would be a new budget, which counts only later admissions.
+            tab = tab.under(
+                    tab.budgets().stream().filter(budget -> !isLifted(budget)).toList());
+            tab = covered(tab);
+        }
+        limitLease(tab);
+        String budget = tab.prepaid().left() == 0 ? spentOf(tab, spent) : null;
+        if (budget != null && tab.room().live() && tab.cover().stoppedBy() == null) {
+            tab = tab.with(tab.cover().stoppedBy(budget));
+            Leases.Held held = requireNonNull(leases.find(tab.id()));
+            if (leases.letRunOut(held)) {
+                stops.stopped(tab.id(), new Lease.Preempted(Reasons.OVER_BUDGET, budget));
+            }
+            leaseManager.changed(held);
+        }
+        put(tab);
+    }
+
+    private @Nullable String spentOf(Tab tab, List<Integer> spent) {
+        for (String budget : tab.budgets()) {
+            if (spent.contains(accounts.estate().resourceIndex(budget))) {
+                return budget;
+            }
+        }
+        Arrears.Debt debt = arrears.oldestOf(tab.budgets());
+        return debt != null && leases.runTime().msSince(debt.since()) >= LONGEST_DEBT_MS ? debt.budget() : null;
+    }
+
+    /** Adds an admission's payment to what its line has paid. */
+    private Tab.Prepaid prepaid(Claims paid, @Nullable Tab line) {
+        long amount = paid.size() == 0 ? 0 : paid.amounts()[0];
+        List<Integer> paidTo = Arrays.stream(paid.resources()).boxed().toList();
+        long day = BillingPeriod.DAY.at(accounts.latestDateMs());
+        if (line == null) {
+            return new Tab.Prepaid(amount, 0, amount, paidTo, day);
+        }
+        Tab.Prepaid before = line.prepaid();
+        long pledge = line.cover().longLease() ? before.left() : 0;
+        long refundable = before.day() == day && before.paidTo().equals(paidTo) ? before.refundable() : 0;
+        return (amount == 0 ? before : new Tab.Prepaid(0, 0, refundable + amount, paidTo, day))
+                .with(before.left() - pledge + amount, before.pledged() + pledge);
+    }
+
+    /** The tab, which has just been charged, with the cover that it has paid for, and the time at which that must be renewed. */
+    private Tab covered(Tab tab) {
+        RunTime now = leases.runTime();
+        long prepaidMs = tab.budgets().isEmpty() ? RunTime.NEVER.ms() : tab.prepaidMs();
+        Arrears.Debt debt = tab.prepaid().left() == 0 && prepaidMs == 0 ? arrears.oldestOf(tab.budgets()) : null;
+        RunTime paidUntil = debt == null ? now.plusMs(prepaidMs) : debt.since();
+        Tab.Cover cover = tab.cover();
+        RunTime until =
+                cover.stoppedBy() != null ? cover.until() : cover.until().max(paidUntil.plusMs(CoreHours.CREDIT_MS));
+        return tab.with(new Tab.Cover(
+                        until,
+                        Math.max(cover.promisedUntilMs(), leases.leaseTimeAt(until)),
+                        cover.longLease(),
+                        cover.stoppedBy()))
+                .dueAt(now.plusMs(Math.max(RECOUNT_MS, prepaidMs + 1)));
+    }
+
+    private void limitLease(Tab tab) {
+        if (tab.room().live()) {
+            leases.cover(requireNonNull(leases.find(tab.id())), tab.cover());
+        }
+    }
+
+    /** The tab after its room until now, and that much spare. */
     private Tab charged(Tab tab, long spare) {
-        long now = leases.clockMs();
-        long used = spare + (long) (tab.millicores * ((now - tab.countedMs) / 1e3));
-        long left = Math.max(0, tab.left - used);
-        owe(tab.budgets, used - (tab.left - left));
-        return tab.counted(left, now, dueMs(tab.millicores, left));
+        Tab.Prepaid paid = tab.prepaid();
+        long used = spare + tab.reservedUntil(leases.runTime());
+        long pledged = tab.room().live() ? 0 : Math.min(used, paid.pledged());
+        long prepaid = Math.min(used - pledged, paid.left());
+        owe(tab.budgets(), used - pledged - prepaid);
+        return tab.with(paid.with(paid.left() - prepaid, paid.pledged() - pledged))
+                .countedAt(leases.runTime());
     }
 
-    private long dueMs(long millicores, long left) {
-        return millicores == 0
-                ? NEVER
-                : leases.clockMs() + Math.max(RECOUNT_MS, (long) Math.min(1e15, 1e3 * left / millicores + 1));
+    /** For a tab that has just been charged. */
+    private void putOrClose(Tab tab) {
+        if (tab.room().live() || tab.room().keepsAny()) {
+            putChanged(tab.dueAt(tab.dueAt().min(leases.runTime().plusMs(tab.prepaidMs()))));
+        } else {
+            refund(tab);
+        }
     }
 
-    private void owe(List<String> budgets, long amount) {
-        Estate estate = accounts.estate();
-        for (String budget : budgets) {
-            if (amount > 0 && !estate.isLifted(estate.resourceIndex(budget))) {
-                addOwed(budget, amount);
+    /** Debts come first, or a new query could take the refund before the leader has booked them. */
+    private void refund(Tab tab) {
+        Tab.Prepaid paid = tab.prepaid();
+        long amount = Math.min(paid.left() + paid.pledged(), paid.refundable());
+        if (amount > 0) {
+            Estate estate = accounts.estate();
+            boolean paysDebts = paid.day() >= BillingPeriod.DAY.at(accounts.earliestDateMs());
+            for (int budget : paid.paidTo()) {
+                String name = estate.resource(estate.successor(budget)).name();
+                long rest = paysDebts ? arrears.pay(name, amount, leases.runTime()) : amount;
+                spending.refund(Claims.of(budget, rest), paid.day());
             }
         }
     }
 
-    private List<String> budgetsOf(String tenant) {
-        Estate estate = accounts.estate();
-        int[] budgets =
-                TenantClaims.ofCoreHours(estate, estate.tenants().of(tenant), 1).resources();
-        return budgets.length == 0
-                ? List.of()
-                : Arrays.stream(budgets)
-                        .mapToObj(budget -> estate.resource(budget).name())
-                        .toList();
+    private void owe(List<String> budgets, long amount) {
+        for (String budget : budgets) {
+            if (amount > 0 && !isLifted(budget)) {
+                arrears.owe(budget, amount, leases.runTime());
+            }
+        }
     }
 
-    private void addOwed(String budget, long amount) {
-        long before = requireNonNullElse(owed.remove(budget), 0L);
-        long after = Math.min(Estate.UNLIMITED, before + amount);
-        sumOfDigests += Digests.ofAmount(budget.hashCode(), after) - Digests.ofAmount(budget.hashCode(), before);
-        if (after > 0) {
-            owed.put(budget, after);
+    private boolean isLifted(String budget) {
+        return accounts.estate().isLifted(accounts.estate().resourceIndex(budget));
+    }
+
+    private List<String> budgetsOf(String tenant) {
+        return TenantClaims.coreHourBudgets(accounts.estate(), tenant);
+    }
+
+    private void putChanged(Tab tab) {
+        put(tab);
+        if (tab.room().live()) {
+            changed.add(tab);
         }
     }
 
     private void put(Tab tab) {
-        byId.put(tab.id, tab);
+        byId.put(tab.id(), tab);
         byDue.add(tab);
+        latestDay = Math.max(latestDay, tab.prepaid().day());
         sumOfDigests += tab.digest();
+    }
+
+    private @Nullable Tab takeCharged(String id) {
+        Tab tab = take(id);
+        return tab == null ? null : charged(tab, 0);
     }
 
     private @Nullable Tab take(String id) {

@@ -128,6 +128,8 @@ final class Digests {
             return of(17, claim.id().hashCode(), claim.site().hashCode());
         } else if (event instanceof Event.Spare spare) {
             return of(18, spare.id().hashCode(), spare.site().hashCode(), Double.hashCode(spare.coreS()));
+        } else if (event instanceof Event.Keep keep) {
+            return of(20, keep.id().hashCode(), keep.change().hashCode());
         } else if (event instanceof Event.Preempt preempt) {
             return of(19, preempt.id().hashCode(), preempt.at().hashCode());
         } else if (event instanceof Event.Loan loan) {

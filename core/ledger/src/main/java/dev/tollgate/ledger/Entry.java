@@ -140,7 +140,7 @@ public sealed interface Entry {
      */
     record CountCoreHours(Claims paid, List<Integer> spent) implements Entry {}
 
-    /** Moves lease time on, by at most {@link Ledger#MAX_TICK_MS}. */
+    /** Moves lease time on, by at most {@link Ledger#MAX_TICK_MS}, and {@link RunTime} too. */
     record Tick(long elapsedMs) implements Entry {}
 
     /** Changes nothing. Its commit shows that the proposer still leads. */

@@ -6,21 +6,19 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Leases of one length that share one deadline. Each ID that its holder has added and not dropped is a member, or is gone. */
 final class LeaseGroup {
-    private static final Comparator<Leases.Held> BY_RUN_LIMIT = Comparator.<Leases.Held>comparingLong(
-                    held -> Objects.requireNonNull(held.runLimitMs))
-            .thenComparing(held -> held.id);
+    private static final Comparator<Leases.Held> BY_RUN_LIMIT =
+            Comparator.comparing(Leases.Held::limit).thenComparing(held -> held.id);
 
     final String name;
     final Map<String, Leases.Held> members = new LinkedHashMap<>();
 
-    /** The members that have a {@code max_run_s}. */
+    /** The members that have a {@code max_run_s}, or a budget of core-hours. */
     private final NavigableSet<Leases.Held> limited = new TreeSet<>(BY_RUN_LIMIT);
 
     private final Set<String> gone = new LinkedHashSet<>();
@@ -45,21 +43,28 @@ final class LeaseGroup {
 
     void add(Leases.Held held) {
         members.put(held.id, held);
-        if (held.runLimitMs != null) {
+        if (held.isLimited()) {
             limited.add(held);
         }
     }
 
     void remove(Leases.Held held) {
         members.remove(held.id);
-        if (held.runLimitMs != null) {
+        if (held.isLimited()) {
             limited.remove(held);
         }
     }
 
+    /** For a change to a member's limit. */
+    void reorder(Leases.Held held, Runnable change) {
+        limited.remove(held);
+        change.run();
+        limited.add(held);
+    }
+
     /** A member that may not run until then, if there is one. */
-    Leases.@Nullable Held firstLimitedBefore(long untilMs) {
-        return limited.isEmpty() || limited.first().mayRunUntil(untilMs) ? null : limited.first();
+    Leases.@Nullable Held firstLimitedBefore(RunTime until) {
+        return limited.isEmpty() || limited.first().mayRunUntil(until) ? null : limited.first();
     }
 
     void setGone(String id, boolean isGone) {

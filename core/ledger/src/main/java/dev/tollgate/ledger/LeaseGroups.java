@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * testing/spin/groups.
  *
  * <pre>
- *              add               an ending, a resume, a renewal by itself, max_run_s, or another group's add
+ *              add               an ending, a resume, a renewal by itself, a limit, or another group's add
  *   outside --------> member ---------------------------------------------------------------------> gone
  *      ^                 | drop                                                                       | drop
  *      +-----------------+----------------------------------------------------------------------------+
@@ -78,8 +78,9 @@ final class LeaseGroups {
             group.changes = changes;
             round.drop().forEach(id -> drop(group, id));
         }
+        RunTime promisedUntil = leases.runTimeAt(leases.deadlineFor(group.lengthMs));
         // Whatever leaves must do so before the deadline moves.
-        for (Leases.Held held; (held = group.firstLimitedBefore(leases.deadlineFor(group.lengthMs))) != null; ) {
+        for (Leases.Held held; (held = group.firstLimitedBefore(promisedUntil)) != null; ) {
             leases.leave(held);
             group.setGone(held.id, true);
         }
@@ -157,7 +158,7 @@ final class LeaseGroups {
         return held.resumption == null
                 && held.lengthMs <= GroupRound.LONGEST_LEASE_S * 1000L
                 && (group.lengthMs == 0 || group.lengthMs == held.lengthMs)
-                && held.mayRunUntil(leases.deadlineFor(held.lengthMs))
+                && held.mayRunUntil(leases.runTimeAt(leases.deadlineFor(held.lengthMs)))
                 && group.members.size() < GroupRound.MAX_MEMBERS;
     }
 

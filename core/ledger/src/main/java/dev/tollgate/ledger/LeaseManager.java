@@ -51,6 +51,7 @@ final class LeaseManager {
     private List<Snapshot.ReplacedLease> newlyReplaced = new ArrayList<>();
 
     private Consumer<String> onRelease = id -> {};
+    private Runnable onAmendment = () -> {};
 
     LeaseManager(Snapshot snapshot, History history, EventWriter events, Accounts accounts) {
         this.history = history;
@@ -76,6 +77,10 @@ final class LeaseManager {
 
     void onRelease(Consumer<String> listener) {
         onRelease = listener;
+    }
+
+    void onAmendment(Runnable listener) {
+        onAmendment = listener;
     }
 
     Leases leases() {
@@ -135,6 +140,7 @@ final class LeaseManager {
 
     /** Follows a new topology. */
     void amended(Estate before) {
+        onAmendment.run();
         if (!before.has(Capability.RECOVERED_BILLS) && accounts.estate().has(Capability.RECOVERED_BILLS)) {
             leases.all().stream()
                     .filter(held -> held.run == null && held.transfer == null)
@@ -159,7 +165,7 @@ final class LeaseManager {
         if (old != null && accounts.estate().has(Capability.KEPT_REPLACEMENTS)) {
             accounts.reserve(claims);
             Snapshot.ReplacedLease kept =
-                    Snapshot.ReplacedLease.sharingNames(old.stored(), next.id(), 0, holderNames(old, next), null);
+                    Snapshot.ReplacedLease.sharingNames(old.asPromised(), next.id(), 0, holderNames(old, next), null);
             replaced.add(kept, claims);
             newlyReplaced.add(kept);
             release(old, Lease.State.COMPLETED, null);
@@ -359,7 +365,7 @@ final class LeaseManager {
             return read(id);
         }
         Snapshot.ReplacedLease kept = Snapshot.ReplacedLease.withoutSuccessor(
-                held.stored(), held.resumption == null ? List.of(requireNonNull(submitterOf(held))) : null);
+                held.asPromised(), held.resumption == null ? List.of(requireNonNull(submitterOf(held))) : null);
         replaced.add(kept, Claims.NONE);
         newlyReplaced.add(kept);
         return endNow(held, cause, actual);
@@ -441,7 +447,7 @@ final class LeaseManager {
     }
 
     private Outcome tick(long elapsedMs) {
-        leases.tick(elapsedMs);
+        leases.tick(elapsedMs, accounts.estate().has(Capability.PAID_PROMISES));
         replaced.dropOverdue(leases.clockMs());
         for (int expired = 0; expired < MAX_EXPIRIES_PER_TICK; expired++) {
             Leases.Held overdue = leases.firstOverdue();

@@ -1,6 +1,7 @@
 package dev.tollgate.ledger;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Lease;
 import java.util.ArrayList;
@@ -21,6 +22,9 @@ final class Leases {
 
         @Nullable
         Long runLimitMs;
+
+        /** Null unless it is under a budget of core-hours. Its tab stores it. */
+        private Tab.@Nullable Cover cover;
 
         /** A member of a group has no deadline of its own, and is in no ring. */
         private @Nullable LeaseGroup group;
@@ -72,8 +76,23 @@ final class Leases {
             return group == null ? ownDeadlineMs : group.deadlineMs;
         }
 
-        boolean mayRunUntil(long untilMs) {
-            return runLimitMs == null || runLimitMs >= untilMs;
+        /** No promise goes past it. */
+        RunTime limit() {
+            RunTime paid = cover == null ? RunTime.NEVER : cover.until();
+            return runLimitMs == null ? paid : paid.min(new RunTime(runLimitMs));
+        }
+
+        boolean isLimited() {
+            return runLimitMs != null || cover != null;
+        }
+
+        boolean mayRunUntil(RunTime until) {
+            return !isLimited() || !until.isAfter(limit());
+        }
+
+        /** As it is kept for a holder that will be promised nothing more. */
+        Snapshot.HeldLease asPromised() {
+            return cover == null ? stored() : stored().endingBy(cover.promisedUntilMs());
         }
 
         /** A member's leaves the deadline out, which moves though nobody touches the lease. */
@@ -109,10 +128,12 @@ final class Leases {
     private List<Held> touched = new ArrayList<>();
 
     private long clockMs;
+    private long runTimeAheadMs;
     private long sumOfDigests;
 
     Leases(Snapshot snapshot) {
         clockMs = snapshot.clockMs();
+        runTimeAheadMs = requireNonNullElse(snapshot.queries().runTimeAheadMs(), 0L);
         for (Snapshot.HeldLease stored : snapshot.leases()) {
             Held held = new Held(stored.id(), stored.claims(), stored.lengthMs(), stored.runLimitMs());
             held.pinnedMs = stored.pinnedMs();
@@ -151,7 +172,7 @@ final class Leases {
 
     /** As of the last batch's end. */
     long digest() {
-        return Digests.of(clockMs, sumOfDigests + groups.digest());
+        return Digests.of(clockMs, sumOfDigests + groups.digest() + Digests.ofAmount(0, runTimeAheadMs));
     }
 
     private void setDigest(Held held, long digest) {
@@ -161,6 +182,26 @@ final class Leases {
 
     long clockMs() {
         return clockMs;
+    }
+
+    RunTime runTime() {
+        return runTimeAt(clockMs);
+    }
+
+    /** The run time at that lease time, if no tick is slow until then. */
+    RunTime runTimeAt(long leaseTimeMs) {
+        return new RunTime(leaseTimeMs + runTimeAheadMs);
+    }
+
+    /** The other way round. */
+    long leaseTimeAt(RunTime time) {
+        return time.ms() - runTimeAheadMs;
+    }
+
+    /** Null for nothing. */
+    @Nullable
+    Long storedRunTimeAheadMs() {
+        return runTimeAheadMs == 0 ? null : runTimeAheadMs;
     }
 
     int size() {
@@ -183,7 +224,7 @@ final class Leases {
         if (maxRunS == null) {
             return inherited;
         }
-        long own = clockMs + (long) (maxRunS * 1000);
+        long own = runTime().ms() + (long) (maxRunS * 1000);
         return inherited == null ? own : Math.min(own, inherited);
     }
 
@@ -191,13 +232,22 @@ final class Leases {
         Held held = new Held(id, claims, (long) (leaseS * 1000), runLimitMs);
         byId.put(id, held);
         touch(held);
-        schedule(held, fullDeadline(held));
+        schedule(held, fullDeadline(held, clockMs + 1));
         return held;
     }
 
     void renew(Held held) {
         unschedule(held);
-        schedule(held, fullDeadline(held));
+        schedule(held, fullDeadline(held, held.ownDeadlineMs));
+    }
+
+    /** It limits the holder's promises, but not the deadline. So a lease that nobody renews lasts for as long as it is paid. */
+    void cover(Held held, Tab.Cover cover) {
+        if (held.group == null) {
+            held.cover = cover;
+        } else {
+            held.group.reorder(held, () -> held.cover = cover);
+        }
     }
 
     /** False if it was to end by then anyway. */
@@ -206,9 +256,14 @@ final class Leases {
             unschedule(held);
             schedule(held, held.ownDeadlineMs);
         }
-        long limitMs = fullDeadline(held);
+        long limitMs = runTimeAt(deadlineFor(held.lengthMs)).min(held.limit()).ms();
         boolean sooner = held.runLimitMs == null || limitMs < held.runLimitMs;
         held.runLimitMs = limitMs;
+        if (held.cover != null && held.cover.promisedUntilMs() < held.ownDeadlineMs) {
+            unschedule(held);
+            schedule(held, held.cover.promisedUntilMs());
+            held.pinnedMs = Math.min(held.pinnedMs, held.ownDeadlineMs);
+        }
         return sooner;
     }
 
@@ -246,7 +301,10 @@ final class Leases {
         unschedule(held);
     }
 
-    void tick(long elapsedMs) {
+    void tick(long elapsedMs, boolean countsRunTime) {
+        if (countsRunTime) {
+            runTimeAheadMs += Math.max(0, Math.min(RunTime.MAX_TICK_MS, elapsedMs) - Ledger.MAX_TICK_MS);
+        }
         clockMs += Math.max(0, Math.min(Ledger.MAX_TICK_MS, elapsedMs));
     }
 
@@ -281,7 +339,8 @@ final class Leases {
                 held.transfer == null || held.transfer.claims() == null ? null : held.transfer.claimedMicroUsd() / 1e6;
         return new Lease(
                 Lease.State.HELD,
-                remainingS(held.deadlineMs()),
+                remainingS(
+                        held.isLimited() ? Math.min(held.deadlineMs(), leaseTimeAt(held.limit())) : held.deadlineMs()),
                 List.of(),
                 resumed,
                 line == null ? null : line.view(),
@@ -311,9 +370,14 @@ final class Leases {
         return clockMs + lengthMs + Ledger.MAX_TICK_MS;
     }
 
-    private long fullDeadline(Held held) {
+    /** Slow ticks bring a limit nearer in lease time, but what was promised before them stands. */
+    private long fullDeadline(Held held, long promisedMs) {
         long deadlineMs = deadlineFor(held.lengthMs);
-        return held.runLimitMs == null ? deadlineMs : Math.min(deadlineMs, held.runLimitMs);
+        if (held.runLimitMs == null) {
+            return deadlineMs;
+        }
+        long limitMs = leaseTimeAt(new RunTime(held.runLimitMs));
+        return Math.min(deadlineMs, Math.max(limitMs, promisedMs));
     }
 
     private void schedule(Held held, long deadlineMs) {

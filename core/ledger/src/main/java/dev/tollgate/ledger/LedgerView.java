@@ -25,6 +25,7 @@ public record LedgerView(
         Loans loans,
         Fences fences,
         long clockMs,
+        RunTime runTime,
         long dateMs,
         @Nullable ProvenDate provenDate,
         Tally tally,

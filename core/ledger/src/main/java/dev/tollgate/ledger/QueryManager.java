@@ -11,6 +11,7 @@ import dev.tollgate.model.Event;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.SpareNote;
 import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
 import java.util.Arrays;
@@ -29,6 +30,10 @@ final class QueryManager {
     private final ReplacedLeases replaced;
     private final SpareBook spare;
     private final CoreHourTabs coreHours;
+    private final KeptRoom keptRoom;
+
+    /** Null from {@link Capability#PAID_PROMISES} on. */
+    private @Nullable LevelFiveTabs retired;
 
     QueryManager(Snapshot.QuerySection stored, EventWriter events, Accounts accounts, LeaseManager leaseManager) {
         this.events = events;
@@ -39,8 +44,14 @@ final class QueryManager {
         shares = leaseManager.shares();
         replaced = leaseManager.replaced();
         spare = new SpareBook(stored.spare(), events);
-        coreHours = new CoreHourTabs(stored.coreHours(), accounts, spending, leases, this::letRunOut);
-        leaseManager.onRelease(coreHours::close);
+        coreHours = new CoreHourTabs(stored.tabs(), accounts, spending, leaseManager, spare);
+        keptRoom = new KeptRoom(accounts, events, coreHours, replaced);
+        if (!accounts.estate().has(Capability.PAID_PROMISES)) {
+            retired = new LevelFiveTabs(stored.coreHours(), accounts, spending, leases, this::letRunOut);
+        }
+        replaced.listen(keptRoom);
+        leaseManager.onRelease(this::released);
+        leaseManager.onAmendment(this::amended);
     }
 
     void register(Handlers handlers) {
@@ -48,11 +59,16 @@ final class QueryManager {
         handlers.on(Entry.Reject.class, reject -> reject(reject.query(), reject.decision()));
         handlers.on(Entry.Cancel.class, this::cancel);
         handlers.on(Entry.ClaimAllowance.class, entry -> claim(entry.id(), entry.claim()));
+        handlers.on(Entry.NoteSpare.class, entry -> spare.note(entry, this::chargeSpare));
         handlers.on(
-                Entry.NoteSpare.class,
-                entry -> spare.note(entry, note -> coreHours.chargeSpare(note.id(), note.tenant(), note.millicoreS())));
-        handlers.on(Entry.CountCoreHours.class, count -> coreHours.count(count, events.timeMs()));
-        handlers.always(Entry.DateProven.class, proven -> spending.prove(proven.date()));
+                Entry.CountCoreHours.class,
+                count -> retired == null
+                        ? coreHours.count(count, events.timeMs())
+                        : retired.count(count, events.timeMs()));
+        handlers.always(Entry.DateProven.class, proven -> {
+            spending.prove(proven.date());
+            coreHours.dateProven();
+        });
         handlers.always(Entry.DayBegun.class, begun -> spending.begunEverywhere(begun.day()));
     }
 
@@ -63,16 +79,57 @@ final class QueryManager {
                 accounts.provenDate(),
                 leaseManager.awaitedReports().stored(),
                 spare.stored(),
+                retired == null ? null : retired.stored(),
+                leases.groups().stored(),
                 coreHours.stored(),
-                leaseManager.leases().groups().stored());
+                leases.storedRunTimeAheadMs());
     }
 
     SpareBook spare() {
         return spare;
     }
 
-    CoreHourTabs coreHours() {
-        return coreHours;
+    long digest() {
+        return spare.digest() + (retired == null ? coreHours.digest() : retired.digest());
+    }
+
+    CoreHourTabs.Debts debts(boolean opening) {
+        return retired == null ? coreHours.debts(opening) : retired.debts();
+    }
+
+    void beginBatch() {
+        coreHours.beginBatch();
+    }
+
+    void endBatch() {
+        keptRoom.endBatch();
+    }
+
+    private void amended() {
+        if (retired != null && accounts.estate().has(Capability.PAID_PROMISES)) {
+            LevelFiveTabs.Stored tabs = retired.stored();
+            retired = null;
+            if (tabs != null) {
+                coreHours.inherit(tabs);
+            }
+            replaced.tellAll(keptRoom);
+        }
+    }
+
+    private void released(String id) {
+        if (retired == null) {
+            coreHours.released(id);
+        } else {
+            retired.close(id);
+        }
+    }
+
+    private void chargeSpare(SpareNote note) {
+        if (retired == null) {
+            coreHours.chargeSpare(note.id(), note.tenant(), note.millicoreS());
+        } else {
+            retired.chargeSpare(note.id(), note.tenant(), note.millicoreS());
+        }
     }
 
     /** Follows the date of a batch. */
@@ -112,7 +169,10 @@ final class QueryManager {
                                 : old.transfer.mostCreditAt(leases.clockMs(), events.timeMs()))) {
             return new Outcome.Refused("it counts on more than was paid and not spent, or than its bill");
         }
-        Claims plan = TenantClaims.ofCoreHours(accounts.estate(), tenantOf(query), CoreHours.planned(query));
+        Claims plan = TenantClaims.ofCoreHours(
+                accounts.estate(),
+                tenantOf(query),
+                retired == null ? coreHours.dueFrom(query, old) : CoreHours.planned(query));
         Claims bill =
                 TenantClaims.ofBill(accounts.estate(), tenantOf(query), billed).plus(plan);
         Claims takenOver = old == null ? Claims.NONE : replaced.roomOf(old);
@@ -127,7 +187,11 @@ final class QueryManager {
         if (obstacle != null) {
             return new Outcome.Refused(obstacle);
         }
-        coreHours.open(query, admission.placement(), plan);
+        if (retired == null) {
+            coreHours.open(query, admission.placement(), old, plan);
+        } else {
+            retired.open(query, admission.placement(), plan);
+        }
         leaseManager.takeOver(old, query, claims);
         leaseManager.levelTwo().admitted(admit);
         spending.add(bill, events.timeMs());
@@ -165,7 +229,7 @@ final class QueryManager {
         return leaseManager.found(held, false);
     }
 
-    /** What has been promised stands, but no renewal adds to it. */
+    /** For the retired rule. What has been promised stands, but no renewal adds to it. */
     private void letRunOut(String id, Lease.Preempted why) {
         Leases.Held held = leases.find(id);
         if (held != null && leases.letRunOut(held)) {
@@ -245,6 +309,7 @@ final class QueryManager {
                 paid == 0 ? null : Double.valueOf(paid / 1e6),
                 admit.shrinks(),
                 old == null ? null : closedByName(claims)));
+        coreHours.granted(held.id);
         leaseManager.changed(held);
         return held;
     }

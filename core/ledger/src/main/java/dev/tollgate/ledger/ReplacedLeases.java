@@ -28,6 +28,16 @@ import org.jspecify.annotations.Nullable;
  * query of a line of replacements, so the line takes the most that any of them claims, and not their sum.
  */
 final class ReplacedLeases {
+    /** Hears of each change to what a line keeps. */
+    interface Listener {
+        /**
+         * @param id the line's latest query
+         * @param kept on top of that query's own claims
+         * @param any false once no lease is kept for the line
+         */
+        void keeps(String id, Claims kept, boolean any);
+    }
+
     private static final class Line {
         final Predecessors replaced = new Predecessors();
 
@@ -62,6 +72,7 @@ final class ReplacedLeases {
 
     private List<String> dropped = new ArrayList<>();
     private long sumOfDigests;
+    private Listener listener = (id, kept, any) -> {};
 
     ReplacedLeases(Snapshot snapshot, Accounts accounts, StandingShares shares, Leases leases) {
         this.accounts = accounts;
@@ -80,6 +91,14 @@ final class ReplacedLeases {
         all.forEach(this::recount);
     }
 
+    void listen(Listener next) {
+        listener = next;
+    }
+
+    void tellAll(Listener hearer) {
+        allLines().forEach(line -> hearer.keeps(ReplacedLease.latestQueryOf(line.successor), line.kept, true));
+    }
+
     int size() {
         return byDeadline.size();
     }
@@ -95,6 +114,9 @@ final class ReplacedLeases {
     /** Call it before the old lease is released, so that its room is never free. */
     void add(ReplacedLease old, Claims successorsClaims) {
         Line line = lines.computeIfAbsent(old.lease().id(), id -> new Line());
+        if (old.hasSuccessor()) {
+            listener.keeps(old.lease().id(), Claims.NONE, false);
+        }
         extend(line, old, successorsClaims);
         recount(line);
     }
@@ -301,6 +323,7 @@ final class ReplacedLeases {
         line.kept = line.replaced.most().less(line.successorsClaims);
         accounts.reserve(line.kept);
         accounts.release(before);
+        listener.keeps(ReplacedLease.latestQueryOf(line.successor), line.kept, !line.replaced.isEmpty());
         recountShares(line);
     }
 

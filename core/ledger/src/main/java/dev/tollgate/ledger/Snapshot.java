@@ -81,6 +81,7 @@ public record Snapshot(
      * @param dateMs that of the last batch, or 0
      * @param provenDate null until one is logged
      * @param awaitedReports null if there are none, like those after it
+     * @param runTimeAheadMs how far {@link RunTime} is ahead of lease time
      */
     public record QuerySection(
             List<Spending.Spent> spent,
@@ -88,8 +89,10 @@ public record Snapshot(
             @Nullable ProvenDate provenDate,
             @Nullable List<Long> awaitedReports,
             SpareBook.@Nullable Stored spare,
-            CoreHourTabs.@Nullable Stored coreHours,
-            @Nullable List<StoredGroup> groups) {
+            LevelFiveTabs.@Nullable Stored coreHours,
+            @Nullable List<StoredGroup> groups,
+            CoreHourTabs.@Nullable Stored tabs,
+            @Nullable Long runTimeAheadMs) {
         public QuerySection {
             spent = requireNonNullElseGet(spent, List::of);
         }
@@ -114,7 +117,7 @@ public record Snapshot(
      * @param someShares if only some do, its claims on those
      * @param transfer null if it has no bill, or was admitted below level 2
      * @param run null if it was admitted below level 2
-     * @param runLimitMs the lease time that no deadline passes, or null if its tenant had no {@code max_run_s}
+     * @param runLimitMs the {@link RunTime} that no promise passes, or null if it has no {@code max_run_s} and was not stopped
      */
     public record HeldLease(
             String id,
@@ -178,6 +181,21 @@ public record Snapshot(
                     lengthMs,
                     laterMs,
                     pinnedMs,
+                    onShare,
+                    resumption,
+                    someShares,
+                    transfer,
+                    run,
+                    runLimitMs);
+        }
+
+        HeldLease endingBy(long endMs) {
+            return new HeldLease(
+                    id,
+                    claims,
+                    lengthMs,
+                    Math.min(deadlineMs, endMs),
+                    Math.min(pinnedMs, endMs),
                     onShare,
                     resumption,
                     someShares,
@@ -301,6 +319,11 @@ public record Snapshot(
             return AFTER + id;
         }
 
+        /** The ID of the last query in the line of that successor. */
+        static String latestQueryOf(String successor) {
+            return successor.startsWith(AFTER) ? successor.substring(AFTER.length()) : successor;
+        }
+
         /** Whether the successor is a query. */
         public boolean hasSuccessor() {
             return !successor.startsWith(AFTER);
@@ -356,7 +379,7 @@ public record Snapshot(
                         fences.dateMs(),
                         custody,
                         GuaranteeRaise.knownUnder(estate, List.of())),
-                new QuerySection(List.of(), 0, null, null, null, null, null),
+                new QuerySection(List.of(), 0, null, null, null, null, null, null, null),
                 new Loans(estate).counters(),
                 0,
                 List.of(),

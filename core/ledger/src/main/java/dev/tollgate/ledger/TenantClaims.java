@@ -11,6 +11,7 @@ import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Tenant;
 import dev.tollgate.model.TenantLimit;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,16 @@ public final class TenantClaims {
             }
         }
         return claims;
+    }
+
+    /** The names of the tenant's budgets of core-hours. */
+    public static List<String> coreHourBudgets(Estate estate, String tenant) {
+        int[] budgets = ofCoreHours(estate, estate.tenants().of(tenant), 1).resources();
+        return budgets.length == 0
+                ? List.of()
+                : Arrays.stream(budgets)
+                        .mapToObj(budget -> estate.resource(budget).name())
+                        .toList();
     }
 
     /** The planned bill, on each budget of each of the tenant's levels. */

@@ -156,7 +156,12 @@ public enum Capability {
     STANDBYS(FeatureLevel.FIVE),
 
     /** A new cell can be the next generation of a fenced one, and answer that cell's IDs from its archive. */
-    RESTORED_CELLS(FeatureLevel.FIVE);
+    RESTORED_CELLS(FeatureLevel.FIVE),
+    /**
+     * Core-hours and {@code max_run_s} go by run time, kept room and growing replacements are charged, and a holder is promised
+     * little more than is paid for.
+     */
+    PAID_PROMISES(FeatureLevel.SIX);
 
     private final int level;
 

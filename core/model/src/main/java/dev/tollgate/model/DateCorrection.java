@@ -47,6 +47,9 @@ public record DateCorrection(long afterSeq, long lastSeq, long byMs) {
         if (event instanceof Event.Spare spare) {
             return new Event.Spare(spare.seq(), time, spare.id(), spare.site(), spare.coreS());
         }
+        if (event instanceof Event.Keep keep) {
+            return new Event.Keep(keep.seq(), time, keep.id(), keep.change());
+        }
         if (event instanceof Event.Preempt preempt) {
             return new Event.Preempt(preempt.seq(), time, preempt.id(), preempt.reason(), preempt.at());
         }

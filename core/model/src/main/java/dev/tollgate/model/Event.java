@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = Event.Report.class, name = "report"),
     @JsonSubTypes.Type(value = Event.Claim.class, name = "claim"),
     @JsonSubTypes.Type(value = Event.Spare.class, name = "spare"),
+    @JsonSubTypes.Type(value = Event.Keep.class, name = "keep"),
     @JsonSubTypes.Type(value = Event.Preempt.class, name = "preempt"),
     @JsonSubTypes.Type(value = Event.Loan.class, name = "loan"),
     @JsonSubTypes.Type(value = Event.Capacity.class, name = "capacity"),
@@ -34,6 +35,7 @@ public sealed interface Event {
                 || this instanceof Report
                 || this instanceof Claim
                 || this instanceof Spare
+                || this instanceof Keep
                 || this instanceof Preempt;
     }
 
@@ -104,6 +106,15 @@ public sealed interface Event {
 
     /** That site has granted the query so much more above its floor. It may come after the release. */
     record Spare(long seq, Instant time, String id, String site, double coreS) implements Event {}
+
+    /**
+     * More or less room is kept for holders that may not have heard of a replacement, or of another caller's ending. It comes on
+     * top of what the query itself reserves, and may outlast its release. In the end an ID's changes add up to nothing.
+     *
+     * @param id the latest query of the line
+     * @param change millicores by site, and thousandths by {@code SITE/NAME}
+     */
+    record Keep(long seq, Instant time, String id, Map<String, Long> change) implements Event {}
 
     /** The cluster has stopped the query, as in {@link Lease.Preempted}. It may come after the release. */
     record Preempt(long seq, Instant time, String id, String reason, String at) implements Event {}

@@ -88,6 +88,8 @@ public final class Footprint {
             return EVENT_BYTES + of(release.actual());
         } else if (event instanceof Event.Report report) {
             return EVENT_BYTES + of(report.actual());
+        } else if (event instanceof Event.Keep keep) {
+            return EVENT_BYTES + of(keep.change().keySet());
         }
         return EVENT_BYTES
                 + (event instanceof Event.Amend amend ? of(amend.charter().resources()) : 0);

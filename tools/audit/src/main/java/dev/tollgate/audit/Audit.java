@@ -102,7 +102,7 @@ public final class Audit implements AutoCloseable {
         });
         timelines.check();
         entitlements.check(histories.highestCapacities(), findings);
-        histories.bills().check(histories.highestCapacities(), findings);
+        histories.checkBudgets();
         return findings.report(
                 new AuditReport.Checked(
                         exchanges.sum(),

@@ -57,8 +57,10 @@ final class Histories {
         return cells.values().stream().mapToLong(CellHistory::seq).sum();
     }
 
-    Bills bills() {
-        return bills;
+    void checkBudgets() {
+        Map<String, Long> capacities = highestCapacities();
+        bills.check(capacities, findings);
+        CoreHourUse.check(cells.values().stream().map(cell -> cell.coreHours).toList(), capacities, findings);
     }
 
     boolean haveReplacements() {

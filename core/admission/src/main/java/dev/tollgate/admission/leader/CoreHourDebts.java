@@ -18,6 +18,7 @@ import java.util.Map;
 /**
  * Pays what tenants owe of their core-hours. A debt is booked like a query's bill, so that it is borrowed for, and comes
  * before new queries. A budget that stays short of it is spent, if even what silent cells may hold would not cover it.
+ * While its owner is silent nobody can tell, and the ledger stops the queries once the debt is a minute old.
  */
 final class CoreHourDebts {
     private static final long PERIOD = 500 * Timeline.MILLISECOND;
@@ -25,9 +26,14 @@ final class CoreHourDebts {
     /** Longer than it takes to hear of another cell's refund. */
     private static final long SPENT_AFTER = Timeline.SECOND;
 
+    /** Only what the cell does not hold may count as lacking, since a lack makes the owner recall every idle loan. */
+    private record Booked(long earmarked, long lacking) {
+        static final Booked NOTHING = new Booked(0, 0);
+    }
+
     private final LeaderContext context;
     private final ResourceStates states;
-    private final Map<ResourceState, Long> booked = new LinkedHashMap<>();
+    private final Map<ResourceState, Booked> booked = new LinkedHashMap<>();
     private Map<ResourceState, Long> shortSince = Map.of();
     private CoreHourTabs.Debts debts;
     private long nextAt = Timeline.LONG_AGO;
@@ -62,7 +68,8 @@ final class CoreHourDebts {
         Map<ResourceState, Long> stillShort = new HashMap<>();
         debts.owed().forEach((name, owed) -> {
             ResourceState budget = states.named(name);
-            long attainable = Math.max(0, budget.attainable() - budget.need() + booked.getOrDefault(budget, 0L));
+            Booked before = booked.getOrDefault(budget, Booked.NOTHING);
+            long attainable = Math.max(0, budget.attainable() - budget.need() + before.earmarked + before.lacking);
             wanted.put(budget, Math.min(owed, attainable));
             if (owed > attainable + budget.stranded() && budget.reachable() && !budget.ownerSilent()) {
                 stillShort.put(budget, shortSince.getOrDefault(budget, now));
@@ -76,22 +83,22 @@ final class CoreHourDebts {
     }
 
     private void book(ResourceState budget, long amount, long now) {
-        long more = amount - booked.getOrDefault(budget, 0L);
-        booked.compute(budget, (same, before) -> amount == 0 ? null : amount);
-        if (more != 0) {
+        Booked before = booked.getOrDefault(budget, Booked.NOTHING);
+        long held = budget.reachable() ? Math.max(0, Math.min(amount, budget.earmarkable() + before.earmarked)) : 0;
+        Booked after = new Booked(held, amount - held);
+        booked.compute(budget, (same, any) -> amount == 0 ? null : after);
+        if (!after.equals(before)) {
             budget.markBooked(now);
-            budget.addBooked(0, more);
+            budget.addBooked(after.earmarked - before.earmarked, after.lacking - before.lacking);
         }
     }
 
     private void count(long now) {
         Claims paid = Claims.NONE;
-        for (Map.Entry<ResourceState, Long> debt : booked.entrySet()) {
-            ResourceState budget = debt.getKey();
-            paid = paid.plus(
-                    Claims.of(budget.index, budget.reachable() ? Math.min(debt.getValue(), budget.earmarkable()) : 0));
+        for (Map.Entry<ResourceState, Booked> debt : booked.entrySet()) {
+            paid = paid.plus(Claims.of(debt.getKey().index, debt.getValue().earmarked));
         }
-        if (paid.size() == 0 && debts.dueMs() > states.ledger().clockMs()) {
+        if (paid.size() == 0 && !isCountDue()) {
             return;
         }
         List<Integer> spent = new ArrayList<>();
@@ -102,20 +109,13 @@ final class CoreHourDebts {
         });
         spent.sort(null);
         nextAt = Timeline.NEVER;
-        Claims payment = paid;
-        shift(payment, 1);
-        context.proposals().add(new Entry.CountCoreHours(payment, spent), outcome -> {
-            shift(payment, -1);
-            nextAt = debts.dueMs() <= states.ledger().clockMs() ? now : now + PERIOD;
+        context.proposals().add(new Entry.CountCoreHours(paid, spent), outcome -> {
+            nextAt = isCountDue() ? now : now + PERIOD;
             rebook(context.time().now());
         });
     }
 
-    /** From what the cell lacks to what it has earmarked, or back. */
-    private void shift(Claims payment, int sign) {
-        for (int claim = 0; claim < payment.size(); claim++) {
-            long amount = sign * payment.amounts()[claim];
-            states.get(payment.resources()[claim]).addBooked(amount, -amount);
-        }
+    private boolean isCountDue() {
+        return debts.dueAt().compareTo(states.ledger().runTime()) <= 0;
     }
 }

@@ -97,7 +97,12 @@ final class AttemptPlanner {
         return takeovers.plan(
                 attempt,
                 room,
-                freed -> new TenantPlanner(freed).plan(attempt.query, attempt.value, planner.apply(freed)));
+                freed -> new TenantPlanner(freed)
+                        .plan(
+                                attempt.query,
+                                attempt.value,
+                                takeovers.coreHoursDueFrom(attempt.query),
+                                planner.apply(freed)));
     }
 
     /** The prices hear once of each query that is refused, or is refused a floor. Preemptible work buys none. */

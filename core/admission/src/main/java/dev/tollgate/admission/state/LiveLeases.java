@@ -7,10 +7,13 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.Run;
+import dev.tollgate.ledger.RunTime;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Snapshot.ReplacedLease;
+import dev.tollgate.ledger.Tab;
 import dev.tollgate.ledger.Transfer;
 import dev.tollgate.model.Footprint;
+import dev.tollgate.model.Query;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -47,6 +50,11 @@ public final class LiveLeases {
 
     private final Map<String, List<String>> predecessors = new HashMap<>();
     private final Pins pins;
+
+    /** Of the held queries that are under budgets of core-hours, and what the cell owes of those. */
+    private final Map<String, Tab> tabs = new HashMap<>();
+
+    private Map<String, Long> owedCoreHours = Map.of();
     private final Map<String, Long> replacedBytesByTenant = new HashMap<>();
     private final Map<String, Long> endedBytesByTenant = new HashMap<>();
     private final Set<String> firstOfALine = new HashSet<>();
@@ -76,6 +84,12 @@ public final class LiveLeases {
 
     private static long latestDeadlineMs(HeldLease lease, long clockMs) {
         return Pins.mayBeNeededBy(lease) ? lease.deadlineMs() : clockMs + lease.lengthMs() + Ledger.MAX_TICK_MS;
+    }
+
+    /** What a replacement of that lease will pay of those budgets of core-hours, if it is admitted by then. */
+    public long coreHoursDueFrom(Query next, HeldLease old, List<String> budgets, RunTime admittedBy) {
+        boolean inDebt = budgets.stream().anyMatch(owedCoreHours::containsKey);
+        return Tab.dueFrom(next, old.run(), tabs.get(old.id()), budgets, inDebt, admittedBy);
     }
 
     public Pins pins() {
@@ -133,6 +147,8 @@ public final class LiveLeases {
 
     /** Before the batch's requests are answered. */
     public void add(Applied applied) {
+        applied.debts().changed().forEach(tab -> tabs.put(tab.id(), tab));
+        owedCoreHours = applied.debts().owed();
         for (HeldLease lease : applied.held()) {
             pins.count(byId.put(lease.id(), lease), -1);
             pins.count(lease, 1);
@@ -163,6 +179,9 @@ public final class LiveLeases {
     public void removeReleased(Applied applied) {
         for (Decided ended : applied.released()) {
             pins.remove(byId.remove(ended.decision().id()));
+            if (!tabs.isEmpty()) {
+                tabs.remove(ended.decision().id());
+            }
             if (!predecessors.isEmpty()) {
                 predecessors.remove(ended.decision().id());
             }

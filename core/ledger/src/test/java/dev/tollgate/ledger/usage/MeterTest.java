@@ -359,6 +359,24 @@ class MeterTest {
                 .isEqualTo(10);
     }
 
+    @Test
+    void roomThatIsKeptAfterAReleaseCountsUntilItIsGivenUp() {
+        Event.Admit admit = (Event.Admit) HISTORY.get(1);
+        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> admit, Chronology.NONE);
+        List.of(
+                        HISTORY.get(0),
+                        admit,
+                        new Event.Release(3, hour(2), "q1", Lease.State.CANCELLED, null),
+                        new Event.Keep(4, hour(2), "q1", Map.of("c", 4000L, "c/gpus", 2000L)),
+                        new Event.Keep(5, hour(5), "q1", Map.of("c", -4000L, "c/gpus", -2000L)))
+                .forEach(meter::add);
+
+        Account.Key key = Account.Key.of(Grouping.TENANT_SITE, "red", "c");
+        UsageRow row = meter.accounts().get(key).since(new Account(), key, 0, hour(9).toEpochMilli(), Chronology.NONE);
+        assertThat(row.coreHours()).isEqualTo(16);
+        assertThat(row.resourceHours()).isEqualTo(Map.of("gpus", 6.0));
+    }
+
     private static double total(int from, int to, Grouping by, ToDoubleFunction<UsageRow> figure) {
         return usage(from, to).rows(by).stream().mapToDouble(figure).sum();
     }

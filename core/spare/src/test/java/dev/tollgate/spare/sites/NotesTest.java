@@ -114,6 +114,22 @@ class NotesTest {
         assertThat(sent).containsExactly("1[a]", "2[c]", "1[a]", "3[b]");
     }
 
+    @Test
+    void noGrantIsLostWhileManyQueriesWaitForACell() {
+        List<SpareNote> heard = new ArrayList<>();
+        NoteQueue queue = new NoteQueue((number, notes, settled) -> {
+            heard.addAll(notes);
+            settled.accept(true);
+        });
+        for (int note = 0; note < 15 * 40_000; note++) {
+            queue.add(0, SpareNote.granted("q" + note % 40_000, "t", "s", 2));
+        }
+        queue.tick(0);
+
+        assertThat(queue.dropped()).isZero();
+        assertThat(heard).hasSize(40_000).allMatch(note -> note.millicoreS() == 30);
+    }
+
     private void end(String id) {
         world.stopCalling(id);
         world.desks.values().forEach(desk -> desk.ended(id, world.now));

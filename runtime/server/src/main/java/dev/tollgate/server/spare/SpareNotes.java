@@ -11,11 +11,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /** Carries a node's notes of granted spare and of stops to the queries' homes. */
 public final class SpareNotes {
+    /** A node that stops gives up once no note has been heard for this long, or after that many such waits. */
     private static final long LAST_NOTES_MS = 1000;
+
+    private static final int MOST_LAST_WAITS = 15;
 
     private final SpareThread thread;
     private final ClusterRouter cluster;
@@ -24,6 +28,7 @@ public final class SpareNotes {
     private final CompletableFuture<Boolean> allTold = new CompletableFuture<>();
     private boolean stopping;
     private volatile long dropped;
+    private final AtomicLong heard = new AtomicLong();
 
     public SpareNotes(SpareThread thread, ClusterRouter cluster) {
         this.thread = thread;
@@ -42,10 +47,16 @@ public final class SpareNotes {
         return dropped;
     }
 
-    /** Waits a moment for what has been added so far to be heard. */
+    /** Waits for what has been added so far to be heard, for as long as that makes progress. */
     public void finish() {
         thread.run(now -> stopping = true);
-        allTold.completeOnTimeout(false, LAST_NOTES_MS, TimeUnit.MILLISECONDS).join();
+        long before = -1;
+        for (int waits = 0; waits < MOST_LAST_WAITS && !allTold.isDone() && heard.get() > before; waits++) {
+            before = heard.get();
+            allTold.copy()
+                    .completeOnTimeout(false, LAST_NOTES_MS, TimeUnit.MILLISECONDS)
+                    .join();
+        }
     }
 
     /** On the spare thread. An ID may name a site that this node has yet to hear of. */
@@ -75,6 +86,7 @@ public final class SpareNotes {
                     boolean again = answer instanceof Answer.Unavailable
                             || answer instanceof Answer.Overloaded
                             || answer instanceof Answer.Misdirected;
+                    heard.addAndGet(again ? 0 : 1);
                     thread.run(now -> settled.accept(!again));
                 });
     }

@@ -72,8 +72,8 @@ class CoreHoursTest {
         regions.passADay();
         regions.stage.runFor(5);
 
-        assertThat(regions.reasonFor(query(EU, 85))).isEqualTo("over_budget");
-        regions.admit(query(EU, 75));
+        assertThat(regions.reasonFor(query(EU, 108))).isEqualTo("over_budget");
+        regions.admit(query(EU, 100));
     }
 
     @Test
