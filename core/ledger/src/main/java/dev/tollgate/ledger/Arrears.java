@@ -44,6 +44,10 @@ public final class Arrears {
         return owed;
     }
 
+    boolean isOwed(String budget) {
+        return byBudget.containsKey(budget);
+    }
+
     /** The oldest debt on any of those budgets. */
     @Nullable
     Debt oldestOf(List<String> budgets) {

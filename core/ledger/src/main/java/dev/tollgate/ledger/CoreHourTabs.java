@@ -31,8 +31,8 @@ public final class CoreHourTabs {
     private static final long RECOUNT_MS = 2000;
     private static final int MOST_COUNTED_AT_ONCE = 5000;
 
-    /** A debt this old stops its queries, so that their records say why before their promises run out. */
-    private static final long LONGEST_DEBT_MS = 60_000;
+    /** A debt that leaves a query only this much credit stops it, so that its record says why before its promise runs out. */
+    private static final long NOTICE_MS = 15_000;
 
     /** A stored format. */
     public record Stored(List<Tab> tabs, List<Arrears.Debt> debts, List<Successors.Step> replacements) {}
@@ -92,7 +92,7 @@ public final class CoreHourTabs {
                             tab.id(),
                             tab.budgets(),
                             Tab.Room.ofLive(tab.millicores(), fullSpeed),
-                            new Tab.Prepaid(tab.left(), 0, tab.left(), tab.paidTo(), tab.day()),
+                            new Tab.Prepaid(tab.left(), 0, 0, tab.left(), tab.paidTo(), tab.day()),
                             new Tab.Cover(now, held.deadlineMs(), held.lengthMs > CoreHours.CREDIT_MS, null),
                             new RunTime(tab.countedMs()),
                             now),
@@ -125,11 +125,9 @@ public final class CoreHourTabs {
     /** What the query must pay to be admitted. */
     long dueFrom(Query query, Leases.@Nullable Held old) {
         if (old == null) {
-            return CoreHours.planned(query);
+            return CoreHours.planned(query, accounts.estate());
         }
-        List<String> budgets = budgetsOf(query.tenant());
-        return Tab.dueFrom(
-                query, old.run, byId.get(old.id), budgets, arrears.oldestOf(budgets) != null, leases.runTime());
+        return Tab.dueFrom(query, old.run, byId.get(old.id), accounts.estate(), arrears::isOwed, leases.runTime());
     }
 
     /** Call it before the query that it replaces is released, and {@link #granted} once its lease exists. */
@@ -157,14 +155,13 @@ public final class CoreHourTabs {
                         ? old.cover().until()
                         : now,
                 0,
-                query.leaseS() * 1000 > CoreHours.CREDIT_MS
-                        || (old != null && old.cover().longLease()),
+                CoreHours.hasLongLease(query) || (old != null && old.cover().longLease()),
                 old == null ? null : old.cover().stoppedBy());
         Tab tab = covered(new Tab(
                 query.id(),
                 budgets,
                 Tab.Room.ofLive(reserved, Math.round(query.cores() * 1000)),
-                goesOn && old != null ? old.prepaid() : prepaid(paid, line),
+                goesOn && old != null ? old.prepaid() : prepaid(query, paid, line),
                 cover,
                 now,
                 now));
@@ -221,10 +218,9 @@ public final class CoreHourTabs {
         if (day < latestDay) {
             latestDay = day;
             for (Tab tab : List.copyOf(byDue)) {
-                Tab.Prepaid paid = tab.prepaid();
-                if (paid.day() > day) {
+                if (tab.prepaid().day() > day) {
                     take(tab.id());
-                    put(tab.with(new Tab.Prepaid(paid.left(), paid.pledged(), paid.refundable(), paid.paidTo(), day)));
+                    put(tab.with(tab.prepaid().paidBy(day)));
                 }
             }
         }
@@ -262,7 +258,7 @@ public final class CoreHourTabs {
             tab = covered(tab);
         }
         limitLease(tab);
-        String budget = tab.prepaid().left() == 0 ? spentOf(tab, spent) : null;
+        String budget = spentOf(tab, spent);
         if (budget != null && tab.room().live() && tab.cover().stoppedBy() == null) {
             tab = tab.with(tab.cover().stoppedBy(budget));
             Leases.Held held = requireNonNull(leases.find(tab.id()));
@@ -274,29 +270,41 @@ public final class CoreHourTabs {
         put(tab);
     }
 
+    /** The budget that stops it, if it has used all that it has paid. */
     private @Nullable String spentOf(Tab tab, List<Integer> spent) {
+        long leftMs = tab.cover().until().msSince(leases.runTime());
+        if (tab.prepaid().left() > 0 || leftMs > CoreHours.CREDIT_MS) {
+            return null;
+        }
         for (String budget : tab.budgets()) {
             if (spent.contains(accounts.estate().resourceIndex(budget))) {
                 return budget;
             }
         }
         Arrears.Debt debt = arrears.oldestOf(tab.budgets());
-        return debt != null && leases.runTime().msSince(debt.since()) >= LONGEST_DEBT_MS ? debt.budget() : null;
+        return debt != null && leftMs <= NOTICE_MS ? debt.budget() : null;
     }
 
     /** Adds an admission's payment to what its line has paid. */
-    private Tab.Prepaid prepaid(Claims paid, @Nullable Tab line) {
+    private Tab.Prepaid prepaid(Query query, Claims paid, @Nullable Tab line) {
         long amount = paid.size() == 0 ? 0 : paid.amounts()[0];
+        long deposit = CoreHours.deposit(query, accounts.estate());
         List<Integer> paidTo = Arrays.stream(paid.resources()).boxed().toList();
         long day = BillingPeriod.DAY.at(accounts.latestDateMs());
         if (line == null) {
-            return new Tab.Prepaid(amount, 0, amount, paidTo, day);
+            return new Tab.Prepaid(amount - deposit, deposit, 0, amount, paidTo, day);
         }
         Tab.Prepaid before = line.prepaid();
-        long pledge = line.cover().longLease() ? before.left() : 0;
-        long refundable = before.day() == day && before.paidTo().equals(paidTo) ? before.refundable() : 0;
-        return (amount == 0 ? before : new Tab.Prepaid(0, 0, refundable + amount, paidTo, day))
-                .with(before.left() - pledge + amount, before.pledged() + pledge);
+        long unused = before.left() + before.deposit();
+        long pledge = line.cover().longLease() ? unused : 0;
+        boolean addsUp = amount == 0 || (before.day() == day && before.paidTo().equals(paidTo));
+        return new Tab.Prepaid(
+                unused - pledge + amount - deposit,
+                deposit,
+                before.pledged() + pledge,
+                amount + (addsUp ? before.refundable() : 0),
+                addsUp ? before.paidTo() : paidTo,
+                addsUp ? before.day() : day);
     }
 
     /** The tab, which has just been charged, with the cover that it has paid for, and the time at which that must be renewed. */
@@ -306,8 +314,9 @@ public final class CoreHourTabs {
         Arrears.Debt debt = tab.prepaid().left() == 0 && prepaidMs == 0 ? arrears.oldestOf(tab.budgets()) : null;
         RunTime paidUntil = debt == null ? now.plusMs(prepaidMs) : debt.since();
         Tab.Cover cover = tab.cover();
-        RunTime until =
-                cover.stoppedBy() != null ? cover.until() : cover.until().max(paidUntil.plusMs(CoreHours.CREDIT_MS));
+        RunTime until = cover.stoppedBy() != null
+                ? cover.until()
+                : cover.until().max(paidUntil.plusMs(tab.depositMs()).plusMs(CoreHours.CREDIT_MS));
         return tab.with(new Tab.Cover(
                         until,
                         Math.max(cover.promisedUntilMs(), leases.leaseTimeAt(until)),
@@ -345,7 +354,7 @@ public final class CoreHourTabs {
     /** Debts come first, or a new query could take the refund before the leader has booked them. */
     private void refund(Tab tab) {
         Tab.Prepaid paid = tab.prepaid();
-        long amount = Math.min(paid.left() + paid.pledged(), paid.refundable());
+        long amount = Math.min(paid.left() + paid.deposit() + paid.pledged(), paid.refundable());
         if (amount > 0) {
             Estate estate = accounts.estate();
             boolean paysDebts = paid.day() >= BillingPeriod.DAY.at(accounts.earliestDateMs());

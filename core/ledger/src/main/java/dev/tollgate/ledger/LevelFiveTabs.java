@@ -136,7 +136,7 @@ public final class LevelFiveTabs {
         boolean dayIsKnown = day == BillingPeriod.DAY.at(accounts.earliestDateMs());
         List<Integer> paidTo =
                 dayIsKnown ? Arrays.stream(plan.resources()).boxed().toList() : List.of();
-        long left = old == null ? CoreHours.planned(query) : charged(old, 0).left;
+        long left = old == null ? CoreHours.planned(query, accounts.estate()) : charged(old, 0).left;
         // A line of short replacements is counted as often as one long query.
         long dueMs = Math.min(old == null ? NEVER : old.dueMs, dueMs(millicores, left));
         put(new Tab(

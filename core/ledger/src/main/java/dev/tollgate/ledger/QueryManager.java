@@ -172,7 +172,7 @@ final class QueryManager {
         Claims plan = TenantClaims.ofCoreHours(
                 accounts.estate(),
                 tenantOf(query),
-                retired == null ? coreHours.dueFrom(query, old) : CoreHours.planned(query));
+                retired == null ? coreHours.dueFrom(query, old) : CoreHours.planned(query, accounts.estate()));
         Claims bill =
                 TenantClaims.ofBill(accounts.estate(), tenantOf(query), billed).plus(plan);
         Claims takenOver = old == null ? Claims.NONE : replaced.roomOf(old);

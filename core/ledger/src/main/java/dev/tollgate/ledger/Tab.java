@@ -1,9 +1,11 @@
 package dev.tollgate.ledger;
 
 import dev.tollgate.model.CoreHours;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Query;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,13 +43,18 @@ public record Tab(
     /**
      * What has been paid and not used.
      *
+     * @param deposit see {@link CoreHours#deposit}. Nothing is charged to it before the line ends.
      * @param pledged set aside for long promises to replaced queries, so that a larger successor cannot use it up
      * @param refundable how much was paid to {@code paidTo} on {@code day}
      * @param day the last in which that can have been paid
      */
-    public record Prepaid(long left, long pledged, long refundable, List<Integer> paidTo, long day) {
+    public record Prepaid(long left, long deposit, long pledged, long refundable, List<Integer> paidTo, long day) {
         Prepaid with(long newLeft, long newPledged) {
-            return new Prepaid(newLeft, newPledged, refundable, paidTo, day);
+            return new Prepaid(newLeft, deposit, newPledged, refundable, paidTo, day);
+        }
+
+        Prepaid paidBy(long latestDay) {
+            return new Prepaid(left, deposit, pledged, refundable, paidTo, latestDay);
         }
     }
 
@@ -73,17 +80,21 @@ public record Tab(
      * have. A larger one pays as a new query does, less what the old one would get back if it were cancelled.
      *
      * @param tab the old query's, if it has one
-     * @param budgets the tenant's present ones
-     * @param inDebt whether the cell owes any of those, which would take the refund
+     * @param isOwed whether the cell owes some of that budget, which would take the refund
      */
     public static long dueFrom(
-            Query next, @Nullable Run old, @Nullable Tab tab, List<String> budgets, boolean inDebt, RunTime now) {
-        if (!grows(next, old)) {
+            Query next, @Nullable Run old, @Nullable Tab tab, Estate estate, Predicate<String> isOwed, RunTime now) {
+        List<String> budgets = TenantClaims.coreHourBudgets(estate, next.tenant());
+        if (budgets.isEmpty() || !grows(next, old)) {
             return 0;
         }
-        boolean refunds = tab != null && tab.budgets.equals(budgets) && !tab.cover.longLease && !inDebt;
-        long credit = tab != null && refunds ? Math.max(0, tab.prepaid.left - tab.reservedUntil(now)) : 0;
-        return Math.max(0, Math.max(1, CoreHours.ofPlan(next)) - credit);
+        long credit = tab != null
+                        && tab.budgets.equals(budgets)
+                        && !tab.cover.longLease
+                        && budgets.stream().noneMatch(isOwed)
+                ? Math.max(0, tab.prepaid.left - tab.reservedUntil(now))
+                : 0;
+        return Math.max(0, Math.max(1, CoreHours.inAdvance(next, estate)) - credit);
     }
 
     static boolean grows(Query next, @Nullable Run old) {
@@ -97,8 +108,16 @@ public record Tab(
 
     /** How long what is left would last at full speed. */
     long prepaidMs() {
+        return msFor(prepaid.left);
+    }
+
+    long depositMs() {
+        return prepaid.deposit == 0 ? 0 : msFor(prepaid.deposit);
+    }
+
+    private long msFor(long amount) {
         long millicores = Math.max(room.reserved, room.fullSpeed) + room.kept;
-        return millicores == 0 ? RunTime.NEVER.ms() : (long) Math.min(1e15, 1e3 * prepaid.left / millicores);
+        return millicores == 0 ? RunTime.NEVER.ms() : (long) Math.min(1e15, 1e3 * amount / millicores);
     }
 
     Tab with(Room next) {
@@ -129,7 +148,13 @@ public record Tab(
         return Digests.of(
                 31L * id.hashCode() + budgets.hashCode(),
                 Digests.of(room.live ? 1 : 0, room.reserved, room.fullSpeed, room.kept, room.keepsAny ? 1 : 0),
-                Digests.of(prepaid.left, prepaid.pledged, prepaid.refundable, prepaid.paidTo.hashCode(), prepaid.day),
+                Digests.of(
+                        prepaid.left,
+                        prepaid.deposit,
+                        prepaid.pledged,
+                        prepaid.refundable,
+                        prepaid.paidTo.hashCode(),
+                        prepaid.day),
                 Digests.of(
                         cover.until.ms(),
                         cover.promisedUntilMs,

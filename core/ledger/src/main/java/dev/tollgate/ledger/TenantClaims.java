@@ -89,7 +89,7 @@ public final class TenantClaims {
     /** All that an admission pays in advance, if it replaces no query. */
     public static Claims ofBudgets(Estate estate, Query query, Placement placement) {
         Tenant tenant = estate.tenants().of(query.tenant());
-        return ofBill(estate, tenant, placement).plus(ofCoreHours(estate, tenant, CoreHours.planned(query)));
+        return ofBill(estate, tenant, placement).plus(ofCoreHours(estate, tenant, CoreHours.planned(query, estate)));
     }
 
     /** On the budget of each of the tenant's levels that has one. */

@@ -13,6 +13,12 @@ public final class CoreHours {
     /** The same for spare, which a site tells up to a minute late. */
     public static final long SPARE_MARGIN_S = MARGIN_S + 60;
 
+    /** It covers the default lease of a Kubernetes Job. */
+    private static final double LONGEST_DEPOSIT_S = 1200;
+
+    /** As a share of the budget. */
+    private static final double LARGEST_DEPOSIT = 0.1;
+
     private static final String PREFIX = "core-hours-day:";
 
     private CoreHours() {}
@@ -27,12 +33,35 @@ public final class CoreHours {
     }
 
     /** What a query that replaces none pays at admission. A replacement's payment depends on the old query. */
-    public static long planned(Query query) {
-        return query.replaces() != null ? 0 : ofPlan(query);
+    public static long planned(Query query, Estate estate) {
+        return query.replaces() != null ? 0 : inAdvance(query, estate);
     }
 
-    /** The same at any speed. */
-    public static long ofPlan(Query query) {
-        return Math.min(Estate.UNLIMITED / 4, Math.round(query.cores() * 1000 * query.durationS()));
+    /** Its plan, at any speed, or its deposit if that is more. */
+    public static long inAdvance(Query query, Estate estate) {
+        long plan = Math.min(Estate.UNLIMITED / 4, Math.round(query.cores() * 1000 * query.durationS()));
+        return Math.max(plan, deposit(query, estate));
+    }
+
+    /**
+     * The credit alone would cut a long lease short as its plan ends, though the budget is far from spent. So this much stays paid
+     * ahead. Other queries cannot use it meanwhile, so it is kept small.
+     */
+    public static long deposit(Query query, Estate estate) {
+        if (!hasLongLease(query) || !estate.has(Capability.PAID_PROMISES)) {
+            return 0;
+        }
+        double deposit =
+                query.cores() * 1000 * Math.min(LONGEST_DEPOSIT_S, query.leaseS() - GroupRound.LONGEST_LEASE_S);
+        for (TenantLimit level : estate.tenants().of(query.tenant()).levels()) {
+            if (level.maxDailyCoreHours() != null) {
+                deposit = Math.min(deposit, LARGEST_DEPOSIT * level.maxDailyCoreHours() * UNITS_PER_HOUR);
+            }
+        }
+        return Math.min(Estate.UNLIMITED / 4, Math.round(deposit));
+    }
+
+    public static boolean hasLongLease(Query query) {
+        return query.leaseS() * 1000 > CREDIT_MS;
     }
 }

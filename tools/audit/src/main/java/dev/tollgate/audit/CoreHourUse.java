@@ -43,12 +43,18 @@ final class CoreHourUse {
         long kept;
         long fullSpeed;
         long largest;
+        long deposit;
         boolean longLease;
         boolean released;
 
         Line(List<String> budgets, long nowMs) {
             this.budgets = budgets;
             countedMs = nowMs;
+        }
+
+        /** A deposit may have been paid on the day before it is used. */
+        long margin() {
+            return largest * CoreHours.SPARE_MARGIN_S + deposit;
         }
     }
 
@@ -57,8 +63,8 @@ final class CoreHourUse {
 
     private final Map<String, Ended> ended = new LinkedHashMap<>();
     private final Map<Account, Double> used = new HashMap<>();
-    private final Map<String, Long> millicores = new HashMap<>();
-    private final Map<String, Long> mostMillicores = new HashMap<>();
+    private final Map<String, Long> margins = new HashMap<>();
+    private final Map<String, Long> widestMargins = new HashMap<>();
     private long nowMs;
 
     void accept(Event event, Estate estate) {
@@ -98,8 +104,7 @@ final class CoreHourUse {
             cell.holding.values().forEach(cell::count);
             cell.used.forEach((account, amount) -> inAll.merge(account, amount, Double::sum));
             cell.withOpenPlans().forEach((account, amount) -> most.merge(account, amount, Math::max));
-            cell.mostMillicores.forEach(
-                    (budget, held) -> margins.merge(budget, held * CoreHours.SPARE_MARGIN_S, Long::sum));
+            cell.widestMargins.forEach((budget, margin) -> margins.merge(budget, margin, Long::sum));
         }
         inAll.forEach((account, amount) -> most.merge(account, amount, Math::max));
         Map<String, String> faults = new TreeMap<>();
@@ -151,21 +156,23 @@ final class CoreHourUse {
             line.plans.addAll(old.plans);
             line.largest = old.largest;
             line.longLease = old.longLease;
+            line.deposit = old.deposit;
             old.plans.clear();
         }
         if (grows) {
+            line.deposit += CoreHours.deposit(query, estate);
             double credit = line.longLease
                     ? 0
                     : line.plans.stream().mapToDouble(Plan::left).sum();
-            line.plans.add(
-                    new Plan(BillingPeriod.DAY.at(nowMs), Math.max(0, (double) CoreHours.ofPlan(query) - credit)));
+            line.plans.add(new Plan(
+                    BillingPeriod.DAY.at(nowMs), Math.max(0, (double) CoreHours.inAdvance(query, estate) - credit)));
         }
         line.reserved = admit.decision().placement().reserved().millicores().values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
         line.fullSpeed = fullSpeed;
         line.largest = Math.max(line.largest, Math.max(fullSpeed, line.reserved));
-        line.longLease |= query.leaseS() * 1000 > CoreHours.CREDIT_MS;
+        line.longLease |= CoreHours.hasLongLease(query);
         hold(admit.id(), line);
     }
 
@@ -180,7 +187,7 @@ final class CoreHourUse {
     private void hold(String id, Line line) {
         if (holding.put(id, line) == null) {
             for (String budget : line.budgets) {
-                mostMillicores.merge(budget, millicores.merge(budget, line.largest, Long::sum), Math::max);
+                widestMargins.merge(budget, margins.merge(budget, line.margin(), Long::sum), Math::max);
             }
         }
     }
@@ -188,7 +195,7 @@ final class CoreHourUse {
     /** Its latest query has ended. */
     private void putAway(String id, Line line) {
         if (line.kept <= 0 && holding.remove(id) != null) {
-            line.budgets.forEach(budget -> millicores.merge(budget, -line.largest, Long::sum));
+            line.budgets.forEach(budget -> margins.merge(budget, -line.margin(), Long::sum));
         }
         ended.remove(id);
         ended.put(id, new Ended(line, nowMs));

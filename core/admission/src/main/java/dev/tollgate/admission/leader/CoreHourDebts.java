@@ -18,7 +18,7 @@ import java.util.Map;
 /**
  * Pays what tenants owe of their core-hours. A debt is booked like a query's bill, so that it is borrowed for, and comes
  * before new queries. A budget that stays short of it is spent, if even what silent cells may hold would not cover it.
- * While its owner is silent nobody can tell, and the ledger stops the queries once the debt is a minute old.
+ * While its owner is silent nobody can tell, and the ledger stops the queries as their credit runs out.
  */
 final class CoreHourDebts {
     private static final long PERIOD = 500 * Timeline.MILLISECOND;

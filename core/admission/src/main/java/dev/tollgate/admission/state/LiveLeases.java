@@ -12,6 +12,7 @@ import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Snapshot.ReplacedLease;
 import dev.tollgate.ledger.Tab;
 import dev.tollgate.ledger.Transfer;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Footprint;
 import dev.tollgate.model.Query;
 import java.util.ArrayList;
@@ -86,10 +87,9 @@ public final class LiveLeases {
         return Pins.mayBeNeededBy(lease) ? lease.deadlineMs() : clockMs + lease.lengthMs() + Ledger.MAX_TICK_MS;
     }
 
-    /** What a replacement of that lease will pay of those budgets of core-hours, if it is admitted by then. */
-    public long coreHoursDueFrom(Query next, HeldLease old, List<String> budgets, RunTime admittedBy) {
-        boolean inDebt = budgets.stream().anyMatch(owedCoreHours::containsKey);
-        return Tab.dueFrom(next, old.run(), tabs.get(old.id()), budgets, inDebt, admittedBy);
+    /** What a replacement of that lease will pay of each budget of core-hours, if it is admitted by then. */
+    public long coreHoursDueFrom(Query next, HeldLease old, Estate estate, RunTime admittedBy) {
+        return Tab.dueFrom(next, old.run(), tabs.get(old.id()), estate, owedCoreHours::containsKey, admittedBy);
     }
 
     public Pins pins() {

@@ -129,7 +129,7 @@ class CoreHoursTest {
         int owner = regions.ownerOf(BUDGET);
         int borrower = owner == AP ? EU : AP;
         String id = regions.admit(query(owner, 1).withPreemptible(true).withLeaseS(10));
-        regions.fits(query(borrower, 5));
+        regions.fits(query(borrower, 5).withLeaseS(10));
         regions.stage.world.group(borrower).stop();
         regions.stage.runFor(3);
         regions.ask(id, new Request.NoteSpare(id, 7, 1, List.of(SpareNote.granted(id, "t", "na0", used))));

@@ -19,12 +19,14 @@ import dev.tollgate.model.Holder;
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.SpareNote;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.replay.world.Scheduler;
 import dev.tollgate.replay.world.Tampering;
 import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.simulation.invariants.CoreHoursStayInBudget;
 import dev.tollgate.simulation.invariants.Violation;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -100,14 +102,35 @@ class PaidPromisesTest {
     @Test
     void aLongLeaseIsPromisedLittleMoreThanIsPaidButLastsWhileTheBudgetDoes() {
         QueryRecord record = regions.submit(query(NA, 1, 10).withLeaseS(1000));
-        regions.stage.runFor(350);
+        regions.stage.runFor(320);
         QueryRecord later = regions.read(record.id());
-        regions.stage.runFor(95);
+        regions.stage.runFor(125);
 
-        assertThat(record.lease().remainingS()).isBetween(80.0, 85.0);
-        assertThat(later.lease().remainingS()).isBetween(70.0, 75.0);
+        assertThat(record.lease().remainingS()).isBetween(105.0, 111.0);
+        assertThat(later.lease().remainingS()).isBetween(105.0, 111.0);
         assertThat(regions.read(record.id()).lease().state()).isEqualTo(Lease.State.EXPIRED);
         assertThat(regions.read(record.id()).lease().preempted()).isEqualTo(SPENT);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {NA, EU})
+    void anAmpleBudgetPaysForAllOfAKubernetesJobsLease(int home) {
+        regions = new Regions(TenantLimit.named("t").maxDailyCoreHours(100.0).build());
+        QueryRecord first = regions.submit(query(home, 10, 5).withLeaseS(1043));
+        regions.keeps(first.id(), 200);
+        QueryRecord later = regions.renew(first.id());
+        regions.complete(first.id());
+
+        assertThat(List.of(first, later)).allMatch(record -> record.lease().remainingS() > 1030);
+        regions.admit(query(AP, 10, 36_000 - 210));
+    }
+
+    @Test
+    void aQueryIsNotStoppedWhileItsDepositLasts() {
+        String id = regions.admit(query(NA, 1, 360).withLeaseS(1000));
+        regions.keeps(id, 355);
+
+        assertThat(regions.read(id).lease().preempted()).isNull();
     }
 
     @Test
@@ -270,6 +293,43 @@ class PaidPromisesTest {
 
         assertThat(loans.stream().filter(loan -> ((Event.Loan) loan).resource().equals(BUDGET)))
                 .hasSizeLessThan(6);
+    }
+
+    @Test
+    @KnownBug("NEW5000")
+    void timeInWhichACellCommitsNothingIsCharged() {
+        String id = regions.admit(query(owner(), 1, 300).withLeaseS(1000));
+        for (long delayS : List.of(100, 0)) {
+            for (int replica = 0; replica < 3; replica++) {
+                regions.stage.world.group(owner()).setDiskDelay(replica, delayS * Scheduler.SECOND);
+            }
+            regions.stage.runFor(90);
+        }
+        regions.complete(id);
+
+        assertThat(regions.reasonFor(query(owner(), 1, 200))).isEqualTo("over_budget");
+    }
+
+    @Test
+    @KnownBug("NEW5001")
+    void anAmpleBudgetPaysForALeaseOfHours() {
+        regions = new Regions(TenantLimit.named("t").maxDailyCoreHours(1000.0).build());
+
+        assertThat(regions.submit(query(NA, 1, 60).withLeaseS(6400)).lease().remainingS())
+                .isGreaterThan(6000);
+    }
+
+    @Test
+    @KnownBug("MA48")
+    void theLastNoteOfAQueryThatIsOlderThanTheBudgetIsNotChargedToIt() {
+        regions = new Regions(TenantLimit.named("t").build());
+        String id = regions.admit(query(NA, 2, 10).withPreemptible(true));
+        regions.setTenants(METERED);
+        regions.complete(id);
+        regions.ask(id, new Request.NoteSpare(id, 7, 1, List.of(SpareNote.granted(id, "t", "na0", 100_000))));
+        regions.stage.runFor(3);
+
+        regions.admit(query(NA, 1, 360));
     }
 
     private void growFromNothing() {
