@@ -19,6 +19,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Preemption without revoking anything](preemption.md)
 - [Stopping rigid work only for what was reserved](rigid-stops.md)
 - [Charging for what ran](charging.md)
+- [Promising only what is paid for](paid-promises.md)
 - [Idle guarantees are lent as spare](lending-guarantees.md)
 - [Telling holders their speeds](spare-sites.md)
 - [Which holders may be slowed, and how](holders-and-speeds.md)

@@ -44,5 +44,5 @@ The index of IDs has two bits for an ending, and no room for a place. So the led
 ## What stands in the way
 
 - A killed agent loses up to a minute of a long query's spare. Two agents that are cut apart may both count for up to 3 s.
-- A plan that is paid while the day is in doubt is not refunded.
-- The audit does not check core-hours, and `replay` does not meter spare.
+- [A later design](paid-promises.md) bounds what is promised, charges kept room, and has the audit check it.
+- `replay` does not meter spare.

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +60,8 @@ public final class CoreHourTabs {
     private final Successors successors = new Successors();
     private final List<Tab> changed = new ArrayList<>();
 
-    /** No tab has a later day. */
-    private long latestDay;
+    /** Spares most proofs of the date a walk through all tabs. */
+    private final TreeMap<Long, Integer> countByDay = new TreeMap<>();
 
     private long sumOfDigests;
 
@@ -111,7 +112,7 @@ public final class CoreHourTabs {
         return sumOfDigests + arrears.digest() + successors.digest();
     }
 
-    void beginBatch() {
+    void forgetChanges() {
         changed.clear();
     }
 
@@ -215,8 +216,7 @@ public final class CoreHourTabs {
     /** A bill that was made while the day was in doubt moves back to the latest day that is proven since, and so does its tab. */
     void dateProven() {
         long day = BillingPeriod.DAY.at(accounts.latestDateMs());
-        if (day < latestDay) {
-            latestDay = day;
+        if (countByDay.higherKey(day) != null) {
             for (Tab tab : List.copyOf(byDue)) {
                 if (tab.prepaid().day() > day) {
                     take(tab.id());
@@ -261,6 +261,7 @@ public final class CoreHourTabs {
         String budget = spentOf(tab, spent);
         if (budget != null && tab.room().live() && tab.cover().stoppedBy() == null) {
             tab = tab.with(tab.cover().stoppedBy(budget));
+            limitLease(tab);
             Leases.Held held = requireNonNull(leases.find(tab.id()));
             if (leases.letRunOut(held)) {
                 stops.stopped(tab.id(), new Lease.Preempted(Reasons.OVER_BUDGET, budget));
@@ -392,7 +393,7 @@ public final class CoreHourTabs {
     private void put(Tab tab) {
         byId.put(tab.id(), tab);
         byDue.add(tab);
-        latestDay = Math.max(latestDay, tab.prepaid().day());
+        countByDay.merge(tab.prepaid().day(), 1, Integer::sum);
         sumOfDigests += tab.digest();
     }
 
@@ -405,6 +406,7 @@ public final class CoreHourTabs {
         Tab tab = byId.isEmpty() ? null : byId.remove(id);
         if (tab != null) {
             byDue.remove(tab);
+            countByDay.computeIfPresent(tab.prepaid().day(), (day, count) -> count == 1 ? null : count - 1);
             sumOfDigests -= tab.digest();
         }
         return tab;

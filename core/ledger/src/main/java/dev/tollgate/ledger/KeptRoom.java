@@ -27,6 +27,7 @@ final class KeptRoom implements ReplacedLeases.Listener {
         this.tabs = tabs;
         if (accounts.estate().has(Capability.PAID_PROMISES)) {
             replaced.tellAll((id, kept, any) -> told.put(id, onServers(kept)));
+            told.values().removeIf(Map::isEmpty);
         }
     }
 

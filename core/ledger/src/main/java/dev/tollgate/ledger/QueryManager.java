@@ -93,12 +93,14 @@ final class QueryManager {
         return spare.digest() + (retired == null ? coreHours.digest() : retired.digest());
     }
 
-    CoreHourTabs.Debts debts(boolean opening) {
-        return retired == null ? coreHours.debts(opening) : retired.debts();
+    CoreHourTabs.Debts takeDebts(boolean opening) {
+        CoreHourTabs.Debts debts = retired == null ? coreHours.debts(opening) : retired.debts();
+        forgetChanges();
+        return debts;
     }
 
-    void beginBatch() {
-        coreHours.beginBatch();
+    void forgetChanges() {
+        coreHours.forgetChanges();
     }
 
     void endBatch() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** eu owns the daily budget of $10. Dates are in days. */
@@ -109,6 +110,20 @@ class ProvenDaysTest {
         assertThat(cells.apply(takingBack)).isInstanceOf(Outcome.Refused.class);
         prove(16.1, 16.1);
         assertThat(cells.apply(takingBack)).isInstanceOf(Outcome.Done.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 10000", "6, 0"})
+    void aPlanThatWasPaidInDoubtIsRefunded(int level, long keptMillicoreS) {
+        cells = new TwoCells(
+                level, TenantLimit.named("default").maxDailyCoreHours(1.0).build());
+        int coreHours = cells.estate().resourceIndex("core-hours-day:default");
+        prove(10.5, NO_LATEST);
+        spend("doubtful", 0);
+        prove(10.6, 10.6);
+        cells.apply(new Entry.Complete("doubtful", null));
+
+        assertThat(cells.ledger.books().reserved(coreHours)).isEqualTo(keptMillicoreS);
     }
 
     private void prove(double earliest, double latest) {

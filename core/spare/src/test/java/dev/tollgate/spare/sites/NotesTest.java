@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.model.Lease;
 import dev.tollgate.model.SpareNote;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +129,17 @@ class NotesTest {
 
         assertThat(queue.dropped()).isZero();
         assertThat(heard).hasSize(40_000).allMatch(note -> note.millicoreS() == 30);
+    }
+
+    @Test
+    @KnownBug("MA22")
+    void anAgentThatIsKilledLosesNoGrant() {
+        world.hold("q", "x", 1, 0, Map.of("a", CORES));
+        world.run(19 * SECOND);
+        List.of("a1", "a2").forEach(world::startAgent);
+        end("q");
+
+        assertThat(coreSeconds("a")).isCloseTo(100 * 19, within(60.0));
     }
 
     private void end(String id) {

@@ -229,25 +229,6 @@ class PaidPromisesTest {
     }
 
     @Test
-    void aPlanThatWasPaidJustAfterAnElectionIsRefunded() {
-        regions.stage.world.group(owner()).elect(1, 3);
-        for (int site = 0; site < regions.estate().siteCount(); site++) {
-            if (site / 4 != owner()) {
-                regions.stage.world.pauseAgent(site);
-            }
-        }
-        regions.stage.runFor(5);
-        String id = regions.admit(query(owner(), 1, 200));
-        for (int site = 0; site < regions.estate().siteCount(); site++) {
-            regions.stage.world.resumeAgent(site);
-        }
-        regions.keeps(id, 20);
-        regions.complete(id);
-
-        regions.admit(query(owner(), 1, 330));
-    }
-
-    @Test
     void aQueryFromBeforeTheUpgradeKeepsItsPromiseAndItsPlan() {
         regions = Regions.atLevel(FeatureLevel.FIVE, METERED);
         String longLease = regions.admit(query(NA, 2, 1).withLeaseS(400));
