@@ -31,6 +31,8 @@ final class ReplacedLeases {
     /** Hears of each change to what a line keeps. */
     interface Listener {
         /**
+         * It may be called though nothing has changed.
+         *
          * @param id the line's latest query
          * @param kept on top of that query's own claims
          * @param any false once no lease is kept for the line
