@@ -10,7 +10,7 @@ package dev.tollgate.model;
  * needs no capability only if it may be lost without harm. Refuse a user's new field below its level, with {@code
  * requireFor}. Packed records store their fields by position, so add a field only at the end.
  *
- * <p>testing/upgrade/check upgrades a cluster of the last release under load, and {@code StoredClustersIT} opens the
+ * <p>testing/upgrade/check upgrades clusters of the last two releases under load, and {@code StoredClustersIT} opens the
  * folders that each release wrote.
  */
 public enum Capability {
@@ -161,7 +161,16 @@ public enum Capability {
      * Core-hours and {@code max_run_s} go by run time, kept room and growing replacements are charged, and a holder is promised
      * little more than is paid for.
      */
-    PAID_PROMISES(FeatureLevel.SIX);
+    PAID_PROMISES(FeatureLevel.SIX),
+
+    /** A version may hold back the admissions of tenants that the next one puts under a quota. */
+    JOINING_TENANTS(FeatureLevel.SIX),
+
+    /** A caller can say that it is not the holder, so that the room of a query with no label is kept too. */
+    DISCLAIMED_ENDINGS(FeatureLevel.SIX),
+
+    /** A record says when only its tenant made a query preemptible, and then does not tell its caller to run. */
+    UNRESERVED_LEASES(FeatureLevel.SIX);
 
     private final int level;
 
