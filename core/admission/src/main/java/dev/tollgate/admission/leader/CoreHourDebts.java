@@ -70,7 +70,8 @@ final class CoreHourDebts {
             ResourceState budget = states.named(name);
             Booked before = booked.getOrDefault(budget, Booked.NOTHING);
             long attainable = Math.max(0, budget.attainable() - budget.need() + before.earmarked + before.lacking);
-            wanted.put(budget, Math.min(owed, attainable));
+            // All of it, or queries that wait for the next day would have that before the debt is booked.
+            wanted.put(budget, Math.min(owed, budget.capacity()));
             if (owed > attainable + budget.stranded() && budget.reachable() && !budget.ownerSilent()) {
                 stillShort.put(budget, shortSince.getOrDefault(budget, now));
             }
@@ -89,7 +90,8 @@ final class CoreHourDebts {
         booked.compute(budget, (same, any) -> amount == 0 ? null : after);
         if (!after.equals(before)) {
             budget.markBooked(now);
-            budget.addBooked(after.earmarked - before.earmarked, after.lacking - before.lacking);
+            budget.addBooked(after.earmarked - before.earmarked, 0);
+            budget.addOwed(after.lacking - before.lacking);
         }
     }
 

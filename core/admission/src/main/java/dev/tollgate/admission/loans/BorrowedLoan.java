@@ -198,7 +198,8 @@ public final class BorrowedLoan extends Loan {
     /** Asks at once if the need has risen past the loan, and returns what is left over. */
     void settle(ResourceState resource) {
         if (resource.lacking() > 0
-                && (told.get(resource.line, LACKING) == 0 || resource.need() != told.get(resource.line, NEED))) {
+                && ((told.get(resource.line, LACKING) == 0 && resource.lacking() > resource.owed())
+                        || resource.need() != told.get(resource.line, NEED))) {
             peer.hurry();
         }
         Message.Offer offer = offerFor(resource);
@@ -268,7 +269,7 @@ public final class BorrowedLoan extends Loan {
                 table.set(line, RETURNED, states.ledger().loans().returned(resource.index, states.cell()));
             }
             table.set(line, NEED, need.applyAsLong(resource));
-            table.set(line, LACKING, resource.lacking());
+            table.set(line, LACKING, resource.lacking() - resource.owed());
             table.set(line, WARM, isWarm(resource) ? 1 : 0);
         });
         long[] warmth = changed.column(WARM);

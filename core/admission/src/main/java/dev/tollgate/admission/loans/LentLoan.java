@@ -12,6 +12,7 @@ import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.ledger.Loans;
 import dev.tollgate.ledger.TermRequest;
 import dev.tollgate.ledger.Terms;
+import dev.tollgate.model.CoreHours;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.BiConsumer;
@@ -206,7 +207,17 @@ final class LentLoan extends Loan {
         for (ResourceState pool : states.poolsOf(resource)) {
             usable -= need(pool) - use(pool);
         }
-        return Math.max(0, Math.min(outstanding(resource), usable));
+        return Math.max(spentOrOwed(resource), Math.min(outstanding(resource), usable));
+    }
+
+    /** A debt of core-hours is in use before it is lent for, so that no query of any cell gets ahead of it. */
+    private long spentOrOwed(ResourceState resource) {
+        Message.Demand demand = resource.rule == LoanRule.BUDGET ? demandFor(resource) : null;
+        if (demand == null || !CoreHours.isBudget(resource.resource().name())) {
+            return 0;
+        }
+        long[] lacking = demand.lacking();
+        return Math.max(0, need(resource) - (lacking == null ? 0 : lacking[resource.line]));
     }
 
     /** What a silent borrower holds and may not be using. What it has said that it spent of a budget stays spent. */

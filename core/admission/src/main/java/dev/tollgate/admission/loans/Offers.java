@@ -207,7 +207,7 @@ final class Offers {
     }
 
     private long ownUse(ResourceState resource) {
-        return resource.reserved() + resource.earmarked() + wanted(resource);
+        return resource.reserved() + resource.earmarked() + resource.owed() + wanted(resource);
     }
 
     /** Most tenants use one cell, and the others need not hear of each of their queries. */
@@ -220,11 +220,11 @@ final class Offers {
 
     /** What this cell lacks and could have. Of a site that is no more than it could have of the pools, or it would hide guaranteed cores. */
     private long wanted(ResourceState resource) {
-        long wanted = resource.lacking();
+        long wanted = resource.lacking() - resource.owed();
         for (ResourceState pool : states.poolsOf(resource)) {
             wanted -= Math.max(0, pool.lacking() - Math.max(0, pool.spare()));
         }
-        return Math.max(0, Math.min(wanted, resource.spare()));
+        return Math.max(0, Math.min(wanted, resource.spare() - resource.owed()));
     }
 
     /** Borrowers that each hold a part of what they need would all give up. So the first in line is not told of the others' parts. */

@@ -34,6 +34,7 @@ public final class ResourceState implements Cloneable {
     // From the bookings and the waiting room.
     private long earmarked;
     private long lacking;
+    private long owed;
     private long held;
     private long lastBookedAt = Timeline.LONG_AGO;
 
@@ -100,6 +101,11 @@ public final class ResourceState implements Cloneable {
     /** By bookings, and not held yet. */
     public long lacking() {
         return lacking;
+    }
+
+    /** The part of what is lacking that is a debt of core-hours. Unlike a booking, it is never given up. */
+    public long owed() {
+        return owed;
     }
 
     /** Kept free for a waiting query of any cell. Only plans heed it. */
@@ -267,6 +273,11 @@ public final class ResourceState implements Cloneable {
         earmarked += moreEarmarked;
         lacking += moreLacking;
         touchForUse();
+    }
+
+    public void addOwed(long more) {
+        owed += more;
+        addBooked(0, more);
     }
 
     public void setHeld(long amount) {

@@ -27,12 +27,14 @@ import dev.tollgate.replay.world.Watcher;
 import dev.tollgate.simulation.invariants.CoreHoursStayInBudget;
 import dev.tollgate.simulation.invariants.Violation;
 import dev.tollgate.testing.KnownBug;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -274,6 +276,26 @@ class PaidPromisesTest {
 
         assertThat(loans.stream().filter(loan -> ((Event.Loan) loan).resource().equals(BUDGET)))
                 .hasSizeLessThan(6);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "0, 1", "1, 1", "1, 0", "1, 2"})
+    void aQueryThatWaitsForMidnightComesAfterTheDebt(int debtorPastOwner, int waiterPastOwner) {
+        int home = (owner() + waiterPastOwner) % 3;
+        regions.admit(query(home, 10, 10).withLeaseS(10));
+        regions.admit(query((owner() + debtorPastOwner) % 3, 100, 1).withLeaseS(15));
+        regions.stage.runFor(25);
+        long toMidnightMs = Regions.DAY_MS - regions.stage.world.wallMs() % Regions.DAY_MS;
+        regions.stage.world.moveDateOn(Duration.ofMillis(toMidnightMs - 20_000));
+        regions.stage.runFor(10);
+        Query waiter = query(home, 10, 5).withMaxWaitS(90);
+        regions.stage.submit(waiter);
+        regions.stage.runFor(100);
+
+        assertThat(regions.read(waiter.id()).decision())
+                .isInstanceOfSatisfying(
+                        Decision.Rejection.class,
+                        refusal -> assertThat(refusal.reason()).isEqualTo("over_budget"));
     }
 
     @Test
