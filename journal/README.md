@@ -55,6 +55,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Ownership that can move](ownership.md)
 - [Restoring a cell as a new generation](restore.md)
 - [A cell's grace: how a restore knows that the old cell has stopped](grace.md)
+- [Only the original archive arbitrates, and a fence states what it saw](original-archive.md)
 - [Recovering from an overload, and losses near the peak](overload.md)
 - [A path of their own for renewals and endings](lease-path.md)
 - [The feature level](feature-level.md)
@@ -114,6 +115,8 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Four leaks around Spark's plans](spark-leaks.md)
 - [Broken reads](relay-broken-reads.md)
 - [A relay claims its allowance in the ledger](claimed-allowances.md)
+- [One count of a query's paid bytes](one-count-of-paid-bytes.md)
+- [Which rules an Iceberg manifest is under at a relay](relay-manifests.md)
 - [How copies of a file are compared](comparing-copies.md)
 - [Reading a far site's files in two round trips](remote-reads.md)
 - [Sharing out a link](spare-links.md)

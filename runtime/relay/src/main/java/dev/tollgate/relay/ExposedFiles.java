@@ -20,20 +20,32 @@ final class ExposedFiles implements Origin {
     private final ExposedBuckets buckets;
     private final WorkerExecutor disk;
     private final Digests digests;
+    private final ServedVersions served;
+    private final ManifestRules manifests;
 
     private record Found(StoredFile file, FileVersion version) {}
 
-    ExposedFiles(List<ExposedFolder> folders, ExposedBuckets buckets, WorkerExecutor disk, Digests digests) {
+    ExposedFiles(
+            List<ExposedFolder> folders,
+            ExposedBuckets buckets,
+            WorkerExecutor disk,
+            Digests digests,
+            ServedVersions served) {
+        this.served = served;
         this.digests = digests;
         this.folders = new ExposedFolders(
                 folders.stream().filter(folder -> !folder.liesInABucket()).toList());
         this.buckets = buckets;
         this.disk = disk;
+        manifests = new ManifestRules(this.folders, buckets, disk);
     }
 
     @Override
     public Future<Content> open(Read read) {
-        return find(read).compose(found -> content(found.file, found.version, read));
+        return find(read).compose(found -> {
+            served.keep(read, found.version);
+            return content(found.file, found.version, read);
+        });
     }
 
     /** Of the file that a read within this site names. */
@@ -67,16 +79,19 @@ final class ExposedFiles implements Origin {
                 ? null
                 : read.headers().get("If-Match");
         return buckets.named(read)
-                .map(object -> buckets.find(
-                        object,
-                        last -> FileVersion.ofOwnCopy(last.stamps(), site)
-                                .etag()
-                                .equals(wanted)))
+                .map(object -> manifests
+                        .check(object, read.route())
+                        .compose(allowed -> buckets.find(
+                                object,
+                                last -> FileVersion.ofOwnCopy(last.stamps(), site)
+                                        .etag()
+                                        .equals(wanted))))
                 .orElseGet(() -> disk.executeBlocking(() -> onDisk(read), false));
     }
 
     private StoredFile onDisk(Read read) throws IOException, InterruptedException {
         ExposedFolders.Found found = folders.find(read);
+        manifests.check(found.file(), read.route());
         FileStamps stamps = found.immutable() ? FileStamps.of(found.file()) : FileStamps.settled(found.file());
         return new DiskFile(found.file(), stamps, disk, digests);
     }

@@ -106,6 +106,7 @@ public final class Replica implements AutoCloseable {
     private final WholeHistory history;
     private final EarlierGenerations earlierGenerations;
     private final @Nullable Archiver archiver;
+    private final HistoryComparison comparison;
     private final Grace grace;
 
     /** Returns once it listens. It takes part once it has heard from the cell's other replicas. */
@@ -132,6 +133,8 @@ public final class Replica implements AutoCloseable {
         inquiries.start();
         if (archiver != null) {
             archiver.start();
+        } else {
+            comparison.start();
         }
     }
 
@@ -142,7 +145,7 @@ public final class Replica implements AutoCloseable {
         cell = config.founding().cells().get(index);
         Members members = Members.of(config, cell);
         data = new DataFolder(Path.of(requireNonNull(config.dataDir())), Identity.of(config.founding(), cell.name()));
-        grace = new Grace(data.graceFile());
+        grace = new Grace(data.graceFile(), config.name());
         try {
             claim = data.claim();
         } catch (FileSystemException fault) {
@@ -172,6 +175,7 @@ public final class Replica implements AutoCloseable {
                         data.scratch().resolve("uploads"),
                         grace,
                         requireNonNull(config.archive()).graceOrDefaultS());
+        comparison = new HistoryComparison(consensus);
         heapShare = new HeapShare(config.name(), () -> consensus.activity().leaseBytes());
         leaderThread = new LeaderThread(
                 consensus,
@@ -414,6 +418,7 @@ public final class Replica implements AutoCloseable {
         inquiries.close();
         records.close();
         archivedRecords.close();
+        comparison.close();
         stopped.complete(null);
         try (claim;
                 archive;
@@ -505,6 +510,11 @@ public final class Replica implements AutoCloseable {
         @Override
         public @Nullable ArchiveMark uploaded() {
             return archiver == null ? null : archiver.uploaded();
+        }
+
+        @Override
+        public boolean hasArchivedVersion(long version) {
+            return archiver != null && archiver.hasVersion(version);
         }
 
         @Override
@@ -603,7 +613,7 @@ public final class Replica implements AutoCloseable {
 
         @Override
         public @Nullable Pulse leaderPulse() {
-            return leaderThread.pulse();
+            return leaderThread.pulse(records.reads());
         }
 
         @Override

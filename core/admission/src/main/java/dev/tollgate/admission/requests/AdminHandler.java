@@ -17,10 +17,12 @@ import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.Assignment;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.FenceBasis;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Topology;
@@ -30,6 +32,7 @@ import java.util.function.IntSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers operators: the cell's report, changes of topology, and fences. */
 public final class AdminHandler {
@@ -37,6 +40,11 @@ public final class AdminHandler {
             "Only the first cell that is not fenced changes the topology, once the others know of the fence.");
     private static final Answer RESTORED = new Answer.Unavailable(
             "After an override, the topology changes only once every other cell has answered, or is fenced.");
+    private static final Answer NOT_ARCHIVED =
+            new Answer.Unavailable("The cell has been added, but may start only once the archive has that version.");
+    private static final Answer OUTDATED_FENCE = new Answer.Invalid(
+            FenceBasis.PARAMETER,
+            "is over a minute old or from another leader, or the cell has been heard since. Read it again.");
     private static final long LONGEST_HOLD = 15 * Timeline.SECOND;
 
     private final LeaderContext context;
@@ -61,7 +69,7 @@ public final class AdminHandler {
                 Request.Assign.class,
                 (assign, reply) -> assign(assign.cell(), assign.assignment(), assign.baseVersion(), reply));
         parts.serve(Request.HoldBack.class, this::holdBack);
-        parts.serve(Request.Fence.class, (fence, reply) -> fence(fence.cell(), reply));
+        parts.serve(Request.Fence.class, (fence, reply) -> fence(fence.cell(), fence.seen(), reply));
         parts.serve(Request.Report.class, (report, reply) -> report(reply));
         parts.serve(Request.RaiseFeatureLevel.class, this::raiseFeatureLevel);
         parts.serve(Request.Sync.class, (sync, reply) -> sync(reply));
@@ -130,7 +138,10 @@ public final class AdminHandler {
     }
 
     /** A repeat finds nothing to change, and a late one undoes no later change. */
-    private void assign(String cell, Assignment assignment, long baseVersion, Consumer<Answer> reply) {
+    private void assign(String cell, Assignment assignment, long baseVersion, Consumer<Answer> asker) {
+        Consumer<Answer> reply = assignment.create() && assignment.restores() == null
+                ? answer -> asker.accept(onceArchived(answer))
+                : asker;
         if (peers.isFenced(states.cell())) {
             reply.accept(whyNotAmending());
             return;
@@ -150,6 +161,18 @@ public final class AdminHandler {
         } else {
             change(next, baseVersion, reply, () -> syncedIfInForce(next, baseVersion));
         }
+    }
+
+    /**
+     * A new cell is founded on this answer. If every cell were then lost, and no archive had the version, a restore would
+     * give the new cell's number to another, which would decide its IDs again.
+     */
+    private Answer onceArchived(Answer answer) {
+        return answer instanceof Answer.Synced synced
+                        && states.ledger().progress().archived() != null
+                        && !context.outbox().hasArchivedVersion(synced.charter().version())
+                ? NOT_ARCHIVED
+                : answer;
     }
 
     private Answer whyNotAmending() {
@@ -214,13 +237,15 @@ public final class AdminHandler {
                         context.outbox().overrides());
     }
 
-    private void fence(String name, Consumer<Answer> reply) {
+    private void fence(String name, @Nullable String seen, Consumer<Answer> reply) {
         int cell = states.estate().cellIndex(name);
         if (cell == Estate.NONE) {
             reply.accept(new Answer.Invalid("cell", "names no cell. The capacity view lists them."));
         } else if (cell == states.cell() || (!states.ledger().fenced(cell) && peers.anyoneHears(cell))) {
             reply.accept(new Answer.Invalid(
                     "cell", "is still answering. Stop all its replicas for good, and then fence it."));
+        } else if (seen != null && !states.ledger().fenced(cell) && !peers.stillHolds(seen, cell)) {
+            reply.accept(OUTDATED_FENCE);
         } else {
             context.proposals().add(peers.fence(cell), reply, outcome -> synced());
         }
@@ -334,7 +359,8 @@ public final class AdminHandler {
 
     private CellReport.Contact contact(Peer peer) {
         long quietMs = (context.time().now() - peer.heardAt()) / Timeline.MILLISECOND;
-        return new CellReport.Contact(peer.cell, peer.silent(), peer.latest() != null, quietMs);
+        String seen = states.estate().has(Capability.DATED_FENCES) ? peers.seenOf(peer.cell) : null;
+        return new CellReport.Contact(peer.cell, peer.silent(), peer.latest() != null, quietMs, seen);
     }
 
     private List<CapacityView.LoanView> loansOut(Predicate<Peer> borrowers) {

@@ -115,6 +115,10 @@ public final class Archiver implements AutoCloseable {
         return now == null ? null : now.writer.uploaded();
     }
 
+    public boolean hasVersion(long version) {
+        return notes.savedVersion() >= version;
+    }
+
     /** Whether a restore has closed this generation's archive. */
     public boolean isClosed() {
         return notes.isClosed();
@@ -154,7 +158,9 @@ public final class Archiver implements AutoCloseable {
         }
         grace.recall(log.prefix());
         try {
-            return grace.look(new GraceNotes(store, log.prefix()), log.prefix());
+            long restMs = grace.look(new GraceNotes(store, log.prefix()), log.prefix());
+            health.setGraceWithheld(grace.isWithheld() && !notes.isClosed());
+            return restMs;
         } catch (IOException down) {
             // The leader's uploads report that.
             return RETRY_MS;
@@ -280,7 +286,14 @@ public final class Archiver implements AutoCloseable {
             return false;
         }
         writer.begin();
+        boolean honoursConditions = archive.honoursConditions();
+        health.setIgnoresConditions(!honoursConditions);
+        // A cell that archives there already goes on, since its uploads are still better than none.
+        if (!honoursConditions && log.archived() == null) {
+            throw new IOException(CellArchive.IGNORES_CONDITIONS);
+        }
         notes.save(archive, applied);
+        notes.noteLeader(archive, term);
         GraceNotes graceNotes = new GraceNotes(store, archive.prefix());
         int inForceS = graceNotes.propose(graceS);
         if (inForceS != graceS) {
