@@ -25,7 +25,7 @@ class ExcusesOfChecksTest {
         String next = regions.admit(regions.pinned(NA, "na2", 320).withReplaces(old.id()));
         regions.stage.world.setTampering(PlantedBugs.inEntries(
                 entry -> entry instanceof Entry.Renew ? new Entry.Complete(old.id(), null) : entry));
-        regions.renew(next);
+        regions.ask(next, new Request.Renew(next));
         regions.stage.submit(regions.pinned(NA, "na1", 320));
         assertCaught(HoldersFit.class, () -> regions.stage.runFor(1));
     }
