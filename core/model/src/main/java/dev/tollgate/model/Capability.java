@@ -160,6 +160,11 @@ public enum Capability {
 
     /** A new cell can be the next generation of a fenced one, and answer that cell's IDs from its archive. */
     RESTORED_CELLS(FeatureLevel.FIVE),
+    /**
+     * Core-hours and {@code max_run_s} go by run time, kept room and growing replacements are charged, and a holder is promised
+     * little more than is paid for.
+     */
+    PAID_PROMISES(FeatureLevel.SIX),
 
     /** A version may hold back the admissions of tenants that the next one puts under a quota. */
     JOINING_TENANTS(FeatureLevel.SIX),

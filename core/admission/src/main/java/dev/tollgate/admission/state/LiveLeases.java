@@ -7,10 +7,14 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.Decided;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.Run;
+import dev.tollgate.ledger.RunTime;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Snapshot.ReplacedLease;
+import dev.tollgate.ledger.Tab;
 import dev.tollgate.ledger.Transfer;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Footprint;
+import dev.tollgate.model.Query;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -47,6 +51,11 @@ public final class LiveLeases {
 
     private final Map<String, List<String>> predecessors = new HashMap<>();
     private final Pins pins;
+
+    /** Of the held queries that are under budgets of core-hours, and what the cell owes of those. */
+    private final Map<String, Tab> tabs = new HashMap<>();
+
+    private Map<String, Long> owedCoreHours = Map.of();
     private final Map<String, Long> replacedBytesByTenant = new HashMap<>();
     private final Map<String, Long> endedBytesByTenant = new HashMap<>();
     private final Set<String> firstOfALine = new HashSet<>();
@@ -81,6 +90,11 @@ public final class LiveLeases {
 
     private static long latestDeadlineMs(HeldLease lease, long clockMs) {
         return Pins.mayBeNeededBy(lease) ? lease.deadlineMs() : clockMs + lease.lengthMs() + Ledger.MAX_TICK_MS;
+    }
+
+    /** What a replacement of that lease will pay of each budget of core-hours, if it is admitted by then. */
+    public long coreHoursDueFrom(Query next, HeldLease old, Estate estate, RunTime admittedBy) {
+        return Tab.dueFrom(next, old.run(), tabs.get(old.id()), estate, owedCoreHours::containsKey, admittedBy);
     }
 
     public Pins pins() {
@@ -138,6 +152,8 @@ public final class LiveLeases {
 
     /** Before the batch's requests are answered. */
     public void add(Applied applied) {
+        applied.debts().changed().forEach(tab -> tabs.put(tab.id(), tab));
+        owedCoreHours = applied.debts().owed();
         for (HeldLease lease : applied.held()) {
             pins.count(byId.put(lease.id(), lease), -1);
             pins.count(lease, 1);
@@ -168,6 +184,9 @@ public final class LiveLeases {
     public void removeReleased(Applied applied) {
         for (Decided ended : applied.released()) {
             pins.remove(byId.remove(ended.decision().id()));
+            if (!tabs.isEmpty()) {
+                tabs.remove(ended.decision().id());
+            }
             if (!predecessors.isEmpty()) {
                 predecessors.remove(ended.decision().id());
             }
