@@ -429,7 +429,8 @@ public final class Reservation implements AutoCloseable {
             return client.holders.beforeClosing(
                     client.endAs(holder, ending, id(), actual).thenApply(latest -> {
                         own = !isResumedByAnother(latest);
-                        record = latest;
+                        // Only the first of two endings is told what relays have claimed.
+                        record = hasFinalClaims(record) ? record : latest;
                         return latest;
                     }));
         }
@@ -442,6 +443,10 @@ public final class Reservation implements AutoCloseable {
             var unused = client.holders.beforeClosing(client.endAs(holder, ending, id(), null));
         }
         return CompletableFuture.completedFuture(record);
+    }
+
+    private static boolean hasFinalClaims(QueryRecord known) {
+        return !known.held() && known.lease() != null && known.lease().claimedUsd() != null;
     }
 
     /** By a resume, a replacement, a completion or a cancellation. */

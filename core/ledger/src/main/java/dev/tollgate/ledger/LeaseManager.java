@@ -482,7 +482,20 @@ final class LeaseManager {
 
     private Outcome endNow(Leases.Held held, Lease.State cause, @Nullable Actual actual) {
         release(held, cause, actual);
-        return reports ? found(released.get(released.size() - 1)) : UNREPORTED;
+        return reports ? withClaims(released.get(released.size() - 1), held, cause) : UNREPORTED;
+    }
+
+    /** A claim can land until the lease ends, and the history keeps no sum. So only this answer can tell a holder its whole bill. */
+    private Outcome withClaims(Decided ended, Leases.Held held, Lease.State cause) {
+        if (ended.query() == null
+                || ended.query().maxUsd() == null
+                || ((Decision.Admission) ended.decision()).placement().usd() == 0
+                || !accounts.estate().has(Capability.CLAIMS_IN_ENDINGS)) {
+            return found(ended);
+        }
+        double claimedUsd = held.transfer == null ? 0 : held.transfer.claimedMicroUsd() / 1e6;
+        Lease lease = new Lease(cause, 0, List.of(), null, null, claimedUsd);
+        return new Outcome.Found(ended.query(), new QueryRecord(ended.decision(), lease), false);
     }
 
     void release(Leases.Held held, Lease.State cause, @Nullable Actual actual) {

@@ -9,6 +9,7 @@ import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.TenantLimitBuilder;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** The ledger checks a claim by itself, whatever its leader planned. The query q has a planned bill of $1. */
@@ -57,6 +58,26 @@ class ClaimedAllowancesTest {
                     .extracting(event -> ((Event.Claim) event).usd())
                     .containsExactly(0.25, 0.1, 0.15);
         }
+    }
+
+    @Test
+    void theAnswerThatEndsACappedQueryHasAllItsClaims() {
+        assertThat(claimedAtEnd(FeatureLevel.SIX, 2.0, claim("fra", 1, 1, 250_000), resent(1, 100_000)))
+                .isEqualTo(0.35);
+        assertThat(claimedAtEnd(FeatureLevel.SIX, 2.0)).isZero();
+        assertThat(claimedAtEnd(FeatureLevel.SIX, null)).isNull();
+        assertThat(claimedAtEnd(FeatureLevel.FIVE, 2.0)).isNull();
+    }
+
+    private static @Nullable Double claimedAtEnd(int level, @Nullable Double maxUsd, Entry... claims) {
+        TwoCells cells = new TwoCells(level, TenantLimit.named("default").build());
+        Entry.Admit plain = admit("q", "fra", 1, 10, null, 1);
+        cells.apply(new Entry.Admit(plain.query().toBuilder().maxUsd(maxUsd).build(), plain.decision()));
+        List.of(claims).forEach(cells::apply);
+        return ((Outcome.Found) cells.apply(new Entry.Cancel("q")))
+                .record()
+                .lease()
+                .claimedUsd();
     }
 
     private static Entry resent(long run, long inAllMicroUsd) {

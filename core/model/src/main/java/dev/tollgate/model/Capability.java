@@ -152,6 +152,9 @@ public enum Capability {
     /** A holder renews many leases in one request and one record. */
     LEASE_GROUPS(FeatureLevel.FIVE),
 
+    /** The answer that ends a lease with a bill and a {@code max_usd} says what relays have claimed. */
+    CLAIMS_IN_ENDINGS(FeatureLevel.SIX),
+
     /** A cell may remove a voter, and add a standby in its place. */
     STANDBYS(FeatureLevel.FIVE),
 

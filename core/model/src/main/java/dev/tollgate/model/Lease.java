@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param down the sites and links of a held placement that do not answer
  * @param resumed null unless it is held, and has been taken over
  * @param line null unless it is held, and the query that it replaced had paid some of its bill
- * @param claimedUsd null unless it is held, and relays have claimed. Then what they have added to its bill.
+ * @param claimedUsd what relays have added to its bill. It is there while it is held, if they have claimed, and in the answer to
+ *     the request that ends it, if it has a bill and a {@code maxUsd}.
  * @param preempted null unless the cluster has stopped the query. A cell keeps it for its latest ones only.
  * @param unreserved whether it is held, and its tenant has made it preemptible though the query does not say so. Its
  *     caller may know nothing of speeds, and would then run on cores that are reserved for others.

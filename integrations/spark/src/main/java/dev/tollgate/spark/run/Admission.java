@@ -1,11 +1,13 @@
 package dev.tollgate.spark.run;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Allowances;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Holder;
@@ -157,22 +159,33 @@ final class Admission {
                 application.client.quote(query(request, QUOTED_S, 0, spending.leftUsdAfter(usdBefore))));
     }
 
-    /**
-     * Counts what relays have added to the bill of a stage that has run. Call it before the release, since only a held lease says.
-     *
-     * @param readers the sites whose relays it has used
-     * @param settled whether each of its reads was answered, so that no claim can still be on its way
-     */
-    void countClaims(Reservation stage, Set<String> readers, boolean settled) {
-        if (readers.isEmpty() || stage.placement().usd() == 0) {
-            return;
-        }
+    /** For a stage that has had each of its reads answered, so that no claim can be on its way. False if its lease has ended. */
+    boolean countClaimsWhileHeld(Reservation stage) {
         QueryRecord now =
                 BlockingClient.await(application.client.get(stage.id())).record();
-        Double statedUsd =
-                now == null || now.lease() == null ? null : now.lease().claimedUsd();
-        double usd = statedUsd == null ? 0 : statedUsd;
-        spending.claimed(settled && now != null && now.held() ? usd : Math.max(usd, wholeMarginsUsd(stage, readers)));
+        if (now == null || !now.held()) {
+            return false;
+        }
+        spending.claimed(requireNonNullElse(requireNonNull(now.lease()).claimedUsd(), 0.0));
+        return true;
+    }
+
+    /**
+     * For a stage that has been released. If the answer to that was lost, relays may have claimed all that its query allowed.
+     * A cluster of an earlier release never states the sum, so there it counts the margins.
+     *
+     * @param readers the sites whose relays it has used
+     */
+    void countClaimsAtEnd(Reservation stage, Set<String> readers) {
+        spending.released(requireNonNull(stage.record().lease()), () -> {
+            int level = BlockingClient.await(application.client.topology()).featureLevel();
+            return Capability.CLAIMS_IN_ENDINGS.isIn(level) ? mostClaimsUsd(stage) : wholeMarginsUsd(stage, readers);
+        });
+    }
+
+    private double mostClaimsUsd(Reservation stage) {
+        return requireNonNull(requireNonNull(lastAdmitted).maxUsd())
+                - stage.placement().usd();
     }
 
     private double wholeMarginsUsd(Reservation stage, Set<String> readers) {
@@ -182,7 +195,7 @@ final class Admission {
         double usd = readers.stream()
                 .mapToDouble(site -> Math.ceil(allowances.marginUsd(site, 1, estate) * 1e6) / 1e6)
                 .sum();
-        return Math.min(usd, requireNonNull(query.maxUsd()) - stage.placement().usd());
+        return Math.min(usd, mostClaimsUsd(stage));
     }
 
     Decision quote(Request request) {

@@ -1,5 +1,8 @@
 package dev.tollgate.spark.run;
 
+import static java.util.Objects.requireNonNullElse;
+
+import dev.tollgate.model.Lease;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,21 @@ final class Spending {
     /** What relays have added to a stage's bill. */
     void claimed(double usd) {
         spentUsd.add(usd);
+    }
+
+    /**
+     * Counts the claims of a stage that has been released.
+     *
+     * @param last its lease, as last heard of. Only the answer that ended it has the final sum.
+     * @param unstatedUsd what to count without that answer
+     */
+    void released(Lease last, DoubleSupplier unstatedUsd) {
+        Double statedUsd = last.claimedUsd();
+        boolean isFinal = last.state() != Lease.State.HELD;
+        claimed(
+                statedUsd != null && isFinal
+                        ? statedUsd
+                        : Math.max(requireNonNullElse(statedUsd, 0.0), unstatedUsd.getAsDouble()));
     }
 
     /** Null is no limit. */

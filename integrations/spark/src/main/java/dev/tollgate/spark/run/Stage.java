@@ -2,6 +2,7 @@ package dev.tollgate.spark.run;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.client.BlockingClient;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Placement;
@@ -30,9 +31,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -43,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What runs under one lease: works on their cores, or the fetching of their outputs over its links. */
 final class Stage {
+    /** For cancelled tasks that take long to end. */
+    private static final long RELEASE_WAIT_S = 60;
+
     final Reservation reservation;
     final Lease lease;
     final Demand demand;
@@ -58,6 +64,7 @@ final class Stage {
     private final Executors.Pins pins;
     private final List<Work> toRun;
     private final Traffic traffic;
+    private final CompletableFuture<Boolean> released = new CompletableFuture<>();
 
     /** {@code kept} has its cores, if its own reservation has only its transfers. */
     Stage(Statement statement, Executors.Pins pins, Demand demand, Reservation reservation, @Nullable Lease kept) {
@@ -114,9 +121,22 @@ final class Stage {
                 : Cancellation.during(application.context, fetches);
     }
 
-    /** {@code succeeded} is whether {@link #run} found no fault. */
+    /**
+     * Counts what relays have added to its bill. After a fault a claim may be on its way, so the sum is final only once it is released.
+     *
+     * @param succeeded whether {@link #run} found no fault
+     */
     void countClaims(boolean succeeded) {
-        statement.admission.countClaims(reservation, traffic.sites(), succeeded);
+        Admission admission = statement.admission;
+        if (traffic.sites().isEmpty()
+                || placement.usd() == 0
+                || (succeeded && admission.countClaimsWhileHeld(reservation))) {
+            return;
+        }
+        statement.room.endBeside();
+        statement.room.release();
+        BlockingClient.await(released.completeOnTimeout(false, RELEASE_WAIT_S, TimeUnit.SECONDS));
+        admission.countClaimsAtEnd(reservation, traffic.sites());
     }
 
     /** The sites and links of its placement. */
@@ -150,6 +170,7 @@ final class Stage {
         BooleanSupplier afterLastTask = () -> {
             slots.values().forEach(Slots::awaitLastTask);
             boolean reached = lease.release(completed && !reservation.gaveUp(), () -> actual(overrun));
+            released.complete(reached);
             return then.getAsBoolean() && reached;
         };
         if (slots.values().stream().allMatch(Slots::awaitIdle)) {

@@ -3,7 +3,11 @@ package dev.tollgate.spark.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.fail;
 
+import dev.tollgate.model.Lease;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SpendingTest {
     @Test
@@ -15,6 +19,16 @@ class SpendingTest {
 
         assertThat(spending.forStage(() -> fail("there is money enough without a quote")))
                 .isEqualTo(95);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"CANCELLED, 3, 7", "COMPLETED, 0, 10", "CANCELLED, , 1", "HELD, 3, 1"})
+    void onlyTheAnswerThatEndedALeaseHasItsFinalClaims(Lease.State state, Double claimedUsd, double leftUsd) {
+        Spending spending = new Spending(10.0);
+
+        spending.released(new Lease(state, 0, List.of(), null, null, claimedUsd), () -> 9);
+
+        assertThat(spending.leftUsdAfter(0)).isEqualTo(leftUsd);
     }
 
     @Test
