@@ -21,3 +21,4 @@ If that answer is lost, it counts all that the stage's `max_usd` allowed. Nothin
 **Cost.** A capped statement waits for a failed stage's release. If the answer to that is lost as well, a later stage with a bill is refused, though it might have fitted.
 
 **Tests.** `ClaimedAllowancesTest.theAnswerThatEndsACappedQueryHasAllItsClaims`, and `SpendingTest.onlyTheAnswerThatEndedALeaseHasItsFinalClaims`.
+Once, on real Spark, a relay on the route was killed after a claim. The statement went on, and each later stage's `max_usd` was exactly what the history left.

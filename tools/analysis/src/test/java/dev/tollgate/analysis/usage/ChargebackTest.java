@@ -8,6 +8,7 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.TenantTree;
 import dev.tollgate.model.Topology;
 import java.io.IOException;
 import java.util.List;
@@ -59,7 +60,7 @@ class ChargebackTest {
                     null,
                     Map.of()));
         }
-        Chargeback chargeback = chargeback(PRICES).of(usage);
+        Chargeback chargeback = chargeback(PRICES).of(usage, List.of());
 
         assertThat(chargeback.rows("tenant"))
                 .extracting(UsageRow::coreUsd, UsageRow::spareUsd)
@@ -97,7 +98,8 @@ class ChargebackTest {
         use(usage, "finance", "a", 4, true, null);
         use(usage, "ads", "gone", 8, true, "x");
         use(usage, "unlisted", "a", 16, false, null);
-        return new Chargeback(usage, Json.STRICT.readValue(TOPOLOGY, Topology.class), prices);
+        Topology topology = Json.STRICT.readValue(TOPOLOGY, Topology.class);
+        return new Chargeback(usage, List.of(new Chargeback.Era(new TenantTree(topology), usage)), topology, prices);
     }
 
     private static void use(Usage usage, String tenant, String site, double hours, boolean labelled, String value) {
