@@ -1,8 +1,9 @@
-# NEW5040. Spark shows the summaries of an Iceberg table whose restricted data lies outside its folder
+# MA19. Residency misses Iceberg metadata that lies apart from its data
 
 Status: fixed
 
-It is Spark's side of MA19, which a model found by reading, and a model tester showed. At a forbidden site, `TABLE.snapshots` gave the count of rows and `partitions.clinic=ONCOLOGY`.
+A model found it by reading, and a model tester showed it. At a forbidden site, `TABLE.snapshots` gave the count of rows and `partitions.clinic=ONCOLOGY`.
+A relay served the table's manifests too. [That side has its own entry](../relay-manifests.md), and this one is Spark's.
 
 **Cause.** Before a metadata table was read, only the place of the metadata was checked.
 
