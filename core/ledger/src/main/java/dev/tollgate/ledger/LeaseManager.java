@@ -51,6 +51,7 @@ final class LeaseManager {
     private List<Snapshot.ReplacedLease> newlyReplaced = new ArrayList<>();
 
     private Consumer<String> onRelease = id -> {};
+    private Runnable onAmendment = () -> {};
 
     LeaseManager(Snapshot snapshot, History history, EventWriter events, Accounts accounts) {
         this.history = history;
@@ -76,6 +77,10 @@ final class LeaseManager {
 
     void onRelease(Consumer<String> listener) {
         onRelease = listener;
+    }
+
+    void onAmendment(Runnable listener) {
+        onAmendment = listener;
     }
 
     Leases leases() {
@@ -135,6 +140,7 @@ final class LeaseManager {
 
     /** Follows a new topology. */
     void amended(Estate before) {
+        onAmendment.run();
         if (!before.has(Capability.RECOVERED_BILLS) && accounts.estate().has(Capability.RECOVERED_BILLS)) {
             leases.all().stream()
                     .filter(held -> held.run == null && held.transfer == null)
@@ -159,7 +165,7 @@ final class LeaseManager {
         if (old != null && accounts.estate().has(Capability.KEPT_REPLACEMENTS)) {
             accounts.reserve(claims);
             Snapshot.ReplacedLease kept =
-                    Snapshot.ReplacedLease.sharingNames(old.stored(), next.id(), 0, holderNames(old, next), null);
+                    Snapshot.ReplacedLease.sharingNames(old.asPromised(), next.id(), 0, holderNames(old, next), null);
             replaced.add(kept, claims);
             newlyReplaced.add(kept);
             release(old, Lease.State.COMPLETED, null);
@@ -369,7 +375,7 @@ final class LeaseManager {
             return read(id);
         }
         Snapshot.ReplacedLease kept = Snapshot.ReplacedLease.withoutSuccessor(
-                held.stored(),
+                held.asPromised(),
                 held.resumption == null ? List.of(requireNonNullElse(submitterOf(held), Holder.NO_NAME)) : null);
         replaced.add(kept, Claims.NONE);
         newlyReplaced.add(kept);
@@ -458,7 +464,7 @@ final class LeaseManager {
     }
 
     private Outcome tick(long elapsedMs) {
-        leases.tick(elapsedMs);
+        leases.tick(elapsedMs, accounts.estate().has(Capability.PAID_PROMISES));
         replaced.dropOverdue(leases.clockMs());
         for (int expired = 0; expired < MAX_EXPIRIES_PER_TICK; expired++) {
             Leases.Held overdue = leases.firstOverdue();
@@ -482,7 +488,20 @@ final class LeaseManager {
 
     private Outcome endNow(Leases.Held held, Lease.State cause, @Nullable Actual actual) {
         release(held, cause, actual);
-        return reports ? found(released.get(released.size() - 1)) : UNREPORTED;
+        return reports ? withClaims(released.get(released.size() - 1), held, cause) : UNREPORTED;
+    }
+
+    /** A claim can land until the lease ends, and the history keeps no sum. So only this answer can tell a holder its whole bill. */
+    private Outcome withClaims(Decided ended, Leases.Held held, Lease.State cause) {
+        if (ended.query() == null
+                || ended.query().maxUsd() == null
+                || ((Decision.Admission) ended.decision()).placement().usd() == 0
+                || !accounts.estate().has(Capability.CLAIMS_IN_ENDINGS)) {
+            return found(ended);
+        }
+        double claimedUsd = held.transfer == null ? 0 : held.transfer.claimedMicroUsd() / 1e6;
+        Lease lease = new Lease(cause, 0, List.of(), null, null, claimedUsd);
+        return new Outcome.Found(ended.query(), new QueryRecord(ended.decision(), lease), false);
     }
 
     void release(Leases.Held held, Lease.State cause, @Nullable Actual actual) {

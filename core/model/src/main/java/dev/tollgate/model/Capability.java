@@ -155,11 +155,19 @@ public enum Capability {
     /** A holder renews many leases in one request and one record. */
     LEASE_GROUPS(FeatureLevel.FIVE),
 
+    /** The answer that ends a lease with a bill and a {@code max_usd} says what relays have claimed. */
+    CLAIMS_IN_ENDINGS(FeatureLevel.SIX),
+
     /** A cell may remove a voter, and add a standby in its place. */
     STANDBYS(FeatureLevel.FIVE),
 
     /** A new cell can be the next generation of a fenced one, and answer that cell's IDs from its archive. */
     RESTORED_CELLS(FeatureLevel.FIVE),
+    /**
+     * Core-hours and {@code max_run_s} go by run time, kept room and growing replacements are charged, and a holder is promised
+     * little more than is paid for.
+     */
+    PAID_PROMISES(FeatureLevel.SIX),
 
     /** A version may hold back the admissions of tenants that the next one puts under a quota. */
     JOINING_TENANTS(FeatureLevel.SIX),
