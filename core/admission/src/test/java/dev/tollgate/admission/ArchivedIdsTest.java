@@ -42,7 +42,8 @@ class ArchivedIdsTest {
     @KnownBug("NEW5160")
     void aShrinkOfAnOldLeaseReadsNothingOnTheLeadersThread() {
         OneCell cell = new OneCell(TOPOLOGY, FirstCopyPricing.POLICY);
-        cell.submit(0, Query.of("old", 100, List.of(Input.of(List.of("a"), 0, 100))), 1000);
+        cell.submit(
+                0, Query.of("old", 100, List.of(Input.of(List.of("a"), 0, 100))).withPreemptible(true), 1000);
         cell.at(
                 1,
                 () -> cell.leader.request(
@@ -50,7 +51,11 @@ class ArchivedIdsTest {
                         unheard -> {},
                         cell.now()));
         cell.submit(
-                2, Query.of("less", 100, List.of(Input.of(List.of("a"), 0, 50))).withReplaces("old"), 1000);
+                2,
+                Query.of("less", 100, List.of(Input.of(List.of("a"), 0, 50)))
+                        .withPreemptible(true)
+                        .withReplaces("old"),
+                1000);
         cell.runUntil(5);
 
         assertThat(cell.readInFull).isEmpty();
