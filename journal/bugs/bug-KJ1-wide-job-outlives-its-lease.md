@@ -12,6 +12,6 @@ Status: fixed
 
 **Cost.** At the default rate, a Job of 400 pods must stop 40 s sooner before `max_run_s`, and its lease is 60 s longer. With every copy down, a crowd's Jobs can fail before `--outage` has passed. Whoever has raised the rate should tell the controller, by `--kube-api-qps`.
 
-**What is left** is [NEW5060](bug-NEW5060-more-pods-than-the-timetable-holds.md).
+**What is left** is [NEW5060](bug-NEW5060-more-pods-than-the-timetable-holds.md) and [NEW5062](bug-NEW5062-wide-preemption-is-slow.md).
 
 **Tests.** `TimetableTest`, `JobQueryTest.aWideJobsLeaseLastsUntilKubernetesHasDeletedItsPods`, and the trial's `a_wide_job_stops_in_time_at_the_default_rate`, `many_jobs_stop_in_time_at_the_default_rate` and `a_preempted_job_is_stopped_without_the_controller_manager`.

@@ -95,6 +95,8 @@ def a_preempted_job_keeps_its_lease_while_the_api_server_is_away(bed: Bed) -> No
     bed.plane.api_server.kill()
     take_cores(bed, "urgent-at-fra@fra", "fra")
     assert not until(lambda: run.query in bed.releases_seen, 70), "its lease ended"
+    # A busy cell counts time slowly, so a lease that nobody renews may not have ended yet.
+    assert bed.get(f"/v1/queries/{run.query}?peek=true")["lease"]["remaining_s"] > 30, "its lease is not renewed"
     bed.post("urgent-at-fra@fra", "complete")
     bed.plane.start_api_server()
     bed.started(job, 2)
