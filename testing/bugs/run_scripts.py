@@ -1,5 +1,6 @@
 """Runs the scripts of scripts.tsv one after another, and fails unless each shows its bug. See CONTRIBUTING.md."""
 
+import os
 import subprocess
 import sys
 import time
@@ -10,19 +11,29 @@ from scripts.rig.verdict import ROOT, SHOWS
 HERE = Path(__file__).resolve().parent
 LOGS = ROOT / "target/bugs"
 LIMIT_S = 1200
+PORTS_EACH = 400
 OPEN = "is open"
 
 
 def verdict(command: list[str], log: Path) -> str:
-    with log.open("w") as output:
+    """A script in a folder takes its ports from BASE_PORT."""
+    claim = [str(ROOT / "testing/ports/claim"), str(PORTS_EACH)]
+    with (
+        log.open("w") as output,
+        subprocess.Popen(claim, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as ports,
+    ):
+        assert ports.stdout
+        settings = os.environ | {"BASE_PORT": ports.stdout.readline().strip()}
         words = [sys.executable, "-B", str(HERE / "scripts" / command[0]), *command[1:]]
-        script = subprocess.Popen(words, stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.STDOUT)
-    try:
-        status = script.wait(LIMIT_S)
-    except subprocess.TimeoutExpired:
-        script.terminate()  # It then stops what it started.
-        script.wait()
-        return "TIMED OUT"
+        script = subprocess.Popen(
+            words, cwd=ROOT, env=settings, stdin=subprocess.DEVNULL, stdout=output, stderr=subprocess.STDOUT
+        )
+        try:
+            status = script.wait(LIMIT_S)
+        except subprocess.TimeoutExpired:
+            script.terminate()  # It then stops what it started.
+            script.wait()
+            return "TIMED OUT"
     if status == 0:
         return "DID NOT SHOW"
     # Python too exits with 1, as when an import fails, so the status alone proves nothing.
