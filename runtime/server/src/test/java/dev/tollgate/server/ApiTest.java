@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -313,7 +314,11 @@ class ApiTest {
 
     @Test
     void theContractCatchesAFieldOrAStatusThatItLacks() {
-        Reply health = eu.get("/health");
+        // Only a replica that is ready answers with 200 and a leader.
+        Reply health = Stream.generate(() -> eu.get("/health"))
+                .filter(reply -> reply.status() == 200 && reply.json().has("leader"))
+                .findFirst()
+                .orElseThrow();
         for (List<String> gap : List.of(
                 List.of("/components/schemas/Health/properties", "leader"),
                 List.of("/paths/~1health/get/responses", "200"))) {
