@@ -10,3 +10,5 @@ Status: open
 - **Repeats.** 2 of 2. The control holds.
 - **Cause.** `JobKeeper.hear` checks `cannotStart` only after the admission, and retries after `AFTER_FAULT`. `resume` does the same when Kubernetes refuses the write, as another admission policy may (read, not run).
 - **Cure.** Compare the grace with `max_run_s` before asking, and try the resume with `dryRun` first.
+
+**Since 0.7.0** its script holds. By reading, a Job whose resume Kubernetes refuses is still billed each minute, and no test shows that yet.
