@@ -11,3 +11,5 @@ A site was reserved for 6,000 core-s on a budget of 360, and usage showed under 
 **Cost.** Two more events for a shrink or a move. They wait for the end of the batch, since readers expect a release to be followed by its replacement.
 
 **Test.** `PaidPromisesTest.keptRoomIsChargedAndIsInTheHistory`, its two tricks `KEPT_FOR_*`, and `MeterTest.roomThatIsKeptAfterAReleaseCountsUntilItIsGivenUp`.
+
+**What is left.** [NEW5260](bug-NEW5260-replacement-outruns-core-hours.md).

@@ -4,6 +4,7 @@ import static dev.tollgate.simulation.faults.Regions.AP;
 import static dev.tollgate.simulation.faults.Regions.EU;
 import static dev.tollgate.simulation.faults.Regions.NA;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tollgate.admission.Answer;
@@ -296,6 +297,16 @@ class PaidPromisesTest {
                 .isInstanceOfSatisfying(
                         Decision.Rejection.class,
                         refusal -> assertThat(refusal.reason()).isEqualTo("over_budget"));
+    }
+
+    @Test
+    @KnownBug("NEW5260")
+    void aSmallerReplacementBesideKeptRoomStaysInTheBudget() {
+        regions = new Regions(TenantLimit.named("t").maxDailyCoreHours(0.5).build());
+        String old = regions.admit(named(query(NA, 4, 450).withLeaseS(600)));
+        String next = regions.admit(named(query(NA, 1, 450).withLeaseS(600)).withReplaces(old));
+
+        assertThatCode(() -> regions.keeps(next, 2000)).doesNotThrowAnyException();
     }
 
     @Test
