@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
+import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Identity;
@@ -200,7 +201,11 @@ class StoredClustersIT {
             boolean onShare = fenced
                     && query.get("tenant").asText().equals("etl")
                     && query.get("id").asText().startsWith("saved");
-            double mostS = onShare ? 60 : query.get("lease_s").asDouble();
+            // Under a budget of core-hours, a holder is sure only of the credit past what it has paid.
+            boolean metered = query.get("tenant").asText().equals("nightly");
+            double mostS = onShare
+                    ? 60
+                    : metered ? CoreHours.CREDIT_MS / 1e3 : query.get("lease_s").asDouble();
             assertThat(Poll.until(Duration.ofSeconds(30), () -> renewedForS(query) > 0.99 * mostS))
                     .as("%s", query)
                     .isTrue();
