@@ -9,6 +9,7 @@ import dev.tollgate.formats.Documents;
 import dev.tollgate.formats.Json;
 import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.FeatureLevel;
+import dev.tollgate.model.Holder;
 import dev.tollgate.replica.store.DataFolder;
 import dev.tollgate.replica.store.Identity;
 import dev.tollgate.replica.store.Seal;
@@ -277,8 +278,11 @@ class StoredClustersIT {
                         call("POST", "/v1/queries/" + query.get("replaces").asText() + "/complete", ""));
     }
 
+    /** A query whose holder has a name frees its room only under that name. */
     private void complete(JsonNode query) {
-        call("POST", "/v1/queries/" + query.get("id").asText() + "/complete", "");
+        JsonNode holder = query.path("labels").get(Holder.LABEL);
+        String body = holder == null ? "" : "{\"holder\": " + holder + "}";
+        call("POST", "/v1/queries/" + query.get("id").asText() + "/complete", body);
     }
 
     private static int cores(Stream<JsonNode> queries) {
