@@ -147,6 +147,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 ## Speed and scale
 
 - [The final figures of 0.6.0](final-figures.md)
+- [What the fixes of 0.7.0 cost](cost-of-the-fixes.md)
 - [The baseline](baseline.md)
 - [The bottleneck, as it moved](bottlenecks.md)
 - [Planning ahead of the leader](planning-ahead.md)
