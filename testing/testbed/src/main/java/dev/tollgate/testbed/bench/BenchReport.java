@@ -34,6 +34,9 @@ public record BenchReport(
         figures.put("p50_ms", load.waitMs().p50());
         figures.put("p99_ms", load.waitMs().p99());
         figures.put("max_ms", load.waitMs().max());
+        figures.put("from_send_p50_ms", load.waitFromSendMs().p50());
+        figures.put("from_send_p99_ms", load.waitFromSendMs().p99());
+        figures.put("late_p99_ms", load.lateMs().p99());
         figures.put("admitted_percent", admittedPercent);
         if (timed.busy() > 0) {
             figures.put("busy_per_s", timed.busy() / trial.seconds);

@@ -19,6 +19,7 @@ public final class LoadOptions {
     double warmUpS;
     long skippedEvents;
     double abandonPercent;
+    boolean holdersReplace;
     int window = Integer.MAX_VALUE;
     int warmUpWindow = Integer.MAX_VALUE;
 
@@ -81,6 +82,12 @@ public final class LoadOptions {
     public LoadOptions window(int duringWarmUp, int afterwards) {
         warmUpWindow = duringWarmUp;
         window = afterwards;
+        return this;
+    }
+
+    /** Whether a replacement is sent just if the query that it replaces is running, as its holder would. */
+    public LoadOptions holdersReplace(boolean value) {
+        holdersReplace = value;
         return this;
     }
 

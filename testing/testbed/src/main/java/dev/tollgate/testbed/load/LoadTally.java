@@ -18,12 +18,16 @@ final class LoadTally {
     final Deadlines deadlines;
     private final LoadOptions options;
     private final Histogram waitsUs = new Histogram(3);
+    private final Histogram waitsFromSendUs = new Histogram(3);
+    private final Histogram lateUs = new Histogram(3);
     private final Histogram recentWaitsUs = new Histogram(3);
     private final Map<String, Long> reasons = new TreeMap<>();
     private final Map<String, Long> errors = new TreeMap<>();
     private final Histogram busyUs = new Histogram(3);
     private final Pulse pulse = new Pulse();
     private final UnreachableSample unreachable = new UnreachableSample();
+    private final Kinds kinds = new Kinds();
+    private final MessageSample messages = new MessageSample();
     private final long startUs = ClientClock.micros();
     private long lastDecisionUs;
     private long senderLagUs;
@@ -50,14 +54,22 @@ final class LoadTally {
         return startUs;
     }
 
-    synchronized void sent(Query query, long dueUs) {
+    /** Returns the time. */
+    synchronized long sent(Query query, long dueUs) {
+        long nowUs = ClientClock.micros();
         sent++;
         valueSent += query.value();
-        senderLagUs = Math.max(senderLagUs, ClientClock.micros() - dueUs);
+        kinds.sent(query);
+        senderLagUs = Math.max(senderLagUs, nowUs - dueUs);
+        if (timed(dueUs)) {
+            lateUs.recordValue(nowUs - dueUs);
+        }
+        return nowUs;
     }
 
-    synchronized void decided(Query query, Decision decision, long dueUs, int live) {
-        lastDecisionUs = waited(dueUs);
+    synchronized void decided(Query query, Decision decision, long dueUs, long sentUs, int live) {
+        lastDecisionUs = waited(dueUs, sentUs);
+        kinds.decided(query, decision, lastDecisionUs - dueUs, timed(dueUs));
         pulse.decided(lastDecisionUs - startUs, lastDecisionUs - dueUs, live);
         decidedInTime += timed(lastDecisionUs) && lastDecisionUs - startUs < options.seconds * 1e6 ? 1 : 0;
         timedDecisions += timed(dueUs) ? 1 : 0;
@@ -69,6 +81,7 @@ final class LoadTally {
         } else if (decision instanceof Decision.Rejection rejection) {
             rejected++;
             reasons.merge(rejection.reason(), 1L, Long::sum);
+            messages.add(rejection.reason(), lastDecisionUs - startUs, rejection.message());
             if (rejection.reason().equals(Reasons.UNREACHABLE)) {
                 unreachable.add(lastDecisionUs - startUs, lastDecisionUs - dueUs, rejection.message());
             }
@@ -79,28 +92,40 @@ final class LoadTally {
         timedSkipped += timed(dueUs) ? 1 : 0;
     }
 
-    synchronized void undecided(Throwable fault, long dueUs) {
+    synchronized void undecided(Throwable fault, long dueUs, long sentUs) {
         if (fault.getCause() instanceof TollgateException refusal && refusal.status() == 429) {
             busy++;
+            sample("busy", String.valueOf(refusal.getMessage()));
             busyUs.recordValueWithCount(ClientClock.micros() - dueUs, timed(dueUs) ? 1 : 0);
             return;
         }
         failed++;
-        waited(dueUs);
+        waited(dueUs, sentUs);
         error(fault);
     }
 
     synchronized void error(Throwable fault) {
         Throwable cause = fault instanceof CompletionException && fault.getCause() != null ? fault.getCause() : fault;
         String message = String.valueOf(cause.getMessage());
+        sample("error", message);
         errors.merge(
                 errors.size() < MOST_KINDS_OF_ERROR || errors.containsKey(message) ? message : "(others)",
                 1L,
                 Long::sum);
     }
 
-    synchronized void lostLease() {
+    synchronized void lostLease(String why) {
         leasesLost++;
+        sample("lost", why);
+    }
+
+    /** The query was preempted, or gave up. */
+    synchronized void stopped(String why) {
+        sample("stopped", why);
+    }
+
+    synchronized void ended(Query query, Deadlines.Ending how) {
+        kinds.ended(query, how);
     }
 
     /** The waits are those since the last line. */
@@ -129,7 +154,11 @@ final class LoadTally {
                 failed,
                 audit.violations(),
                 waits(waitsUs),
+                waits(waitsFromSendUs),
+                waits(lateUs),
                 new TreeMap<>(reasons),
+                kinds.report(),
+                messages.entries(),
                 valueSent,
                 valueAdmitted,
                 usd,
@@ -155,11 +184,16 @@ final class LoadTally {
                 audit);
     }
 
-    private long waited(long dueUs) {
+    private void sample(String reason, String message) {
+        messages.add(reason, ClientClock.micros() - startUs, message);
+    }
+
+    private long waited(long dueUs, long sentUs) {
         long nowUs = ClientClock.micros();
         recentWaitsUs.recordValue(nowUs - dueUs);
         if (timed(dueUs)) {
             waitsUs.recordValue(nowUs - dueUs);
+            waitsFromSendUs.recordValue(nowUs - sentUs);
         }
         return nowUs;
     }
@@ -168,7 +202,7 @@ final class LoadTally {
         return atUs - startUs >= options.warmUpS * 1e6;
     }
 
-    private static LoadReport.Waits waits(Histogram micros) {
+    static LoadReport.Waits waits(Histogram micros) {
         return new LoadReport.Waits(
                 millis(micros, 50), millis(micros, 90), millis(micros, 99), millis(micros, 99.9), millis(micros, 100));
     }

@@ -5,6 +5,7 @@ import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
@@ -27,6 +28,8 @@ final class Traffic {
 
     private record Abandoned(String id, long giveUpUs) {}
 
+    private record Running(Reservation reservation, CompletableFuture<Optional<Actual>> work) {}
+
     private final SiteClients clients;
     private final LoadOptions options;
     private final LoadTally tally;
@@ -36,7 +39,7 @@ final class Traffic {
     /** Undecided too. They may wait for as long as their deadlines allow, which is no reason to go on. */
     private final AtomicInteger withDeadlines = new AtomicInteger();
 
-    private final Map<Reservation, CompletableFuture<Optional<Actual>>> running = new ConcurrentHashMap<>();
+    private final Map<String, Running> running = new ConcurrentHashMap<>();
     private final Queue<Abandoned> abandoned = new ConcurrentLinkedQueue<>();
     /** Calls that have been made, and whose answers have not been dealt with. */
     private final AtomicInteger open = new AtomicInteger();
@@ -51,6 +54,10 @@ final class Traffic {
 
     int running() {
         return running.size();
+    }
+
+    boolean isRunning(String id) {
+        return running.containsKey(id);
     }
 
     int undecided() {
@@ -71,7 +78,7 @@ final class Traffic {
 
     void submit(TraceLine line, long dueUs) {
         Query query = line.query();
-        tally.sent(query, dueUs);
+        long sentUs = tally.sent(query, dueUs);
         undecided.add(query.id());
         if (query.replaces() != null) {
             beingReplaced.add(query.replaces());
@@ -81,22 +88,22 @@ final class Traffic {
         follow(
                 clients.of(query.id()).reserveShared(query),
                 reservation -> {
-                    tally.decided(query, reservation.record().decision(), dueUs, running.size());
+                    tally.decided(query, reservation.record().decision(), dueUs, sentUs, running.size());
+                    if (query.replaces() != null) {
+                        settleReplacement(query.replaces(), reservation);
+                    }
                     if (reservation.preempted()) {
                         judge(line, Ending.GAVE_UP, 0, dueUs);
                     } else if (reservation.record().held()) {
                         run(line, reservation, dueUs);
                     } else {
-                        if (query.replaces() != null) {
-                            beingReplaced.remove(query.replaces());
-                        }
                         judge(line, ending ? Ending.STOPPED : Ending.REFUSED, 0, dueUs);
                     }
                     withDeadlines.addAndGet(-deadlines);
                     undecided.remove(query.id());
                 },
                 fault -> {
-                    tally.undecided(fault, dueUs);
+                    tally.undecided(fault, dueUs, sentUs);
                     if (fault.getCause() instanceof TollgateException refusal && refusal.status() == 0) {
                         cancel(query.id());
                     }
@@ -114,7 +121,7 @@ final class Traffic {
     /** Cuts short as many running queries as the cluster can be asked to end now. */
     void endSome() {
         int room = Math.max(0, MOST_ENDINGS_AT_ONCE - open.get());
-        running.values().stream().limit(room).toList().forEach(work -> work.cancel(false));
+        running.values().stream().limit(room).toList().forEach(query -> query.work.cancel(false));
     }
 
     /** Reads the abandoned leases, and forgets those that have ended, or that the audit can by now call overdue. */
@@ -135,6 +142,16 @@ final class Traffic {
         return open.get() > 0 || !abandoned.isEmpty();
     }
 
+    /** The old query's room stays reserved until its holder says that it has left. */
+    private void settleReplacement(String oldId, Reservation replacement) {
+        Running old = running.get(oldId);
+        if (old != null && replacement.record().decision() instanceof Decision.Admission) {
+            old.work.cancel(false);
+        } else {
+            beingReplaced.remove(oldId);
+        }
+    }
+
     private void run(TraceLine line, Reservation reservation, long dueUs) {
         double floor = reservation.placement().floor();
         if (Math.floorMod(line.query().id().hashCode() * 0x9E3779B1, 10_007) < options.abandonPercent * 100.07) {
@@ -145,20 +162,27 @@ final class Traffic {
             return;
         }
         CompletableFuture<Optional<Actual>> work = options.runner.run(line, reservation, sinceS(dueUs));
-        running.put(reservation, work);
-        var unusedLoss = reservation.lost().thenRun(() -> {
-            if (!beingReplaced.contains(reservation.id()) && !reservation.gaveUp() && !reservation.preempted()) {
-                tally.lostLease();
+        running.put(reservation.id(), new Running(reservation, work));
+        var unusedLoss = reservation.lost().thenAccept(why -> {
+            if (reservation.gaveUp() || reservation.preempted()) {
+                tally.stopped(why);
+            } else if (!beingReplaced.contains(reservation.id())) {
+                tally.lostLease(why);
             }
             work.cancel(false);
         });
         var unusedEnd = work.whenComplete((actual, cutShort) -> {
-            judge(line, cutShort == null ? Ending.FINISHED : whyCutShort(reservation, work), floor, dueUs);
+            Ending how = cutShort == null ? Ending.FINISHED : whyCutShort(reservation, work);
+            judge(line, how, floor, dueUs);
             follow(
-                    cutShort == null ? reservation.complete(actual.orElse(null)) : reservation.cancel(),
+                    switch (how) {
+                        case FINISHED -> reservation.complete(actual.orElse(null));
+                        case REPLACED -> reservation.completeUntimed(null);
+                        default -> reservation.cancel();
+                    },
                     record -> {},
                     tally::error);
-            running.remove(reservation);
+            running.remove(reservation.id());
         });
     }
 
@@ -173,6 +197,7 @@ final class Traffic {
     }
 
     private void judge(TraceLine line, Ending how, double floor, long dueUs) {
+        tally.ended(line.query(), how);
         tally.deadlines.judge(line, how, floor, sinceS(dueUs));
     }
 
