@@ -1,6 +1,10 @@
 package dev.tollgate.testbed.bench;
 
+import dev.tollgate.analysis.workload.Mix;
 import dev.tollgate.analysis.workload.Workload;
+import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.NamedResources;
+import dev.tollgate.model.Site;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
 import dev.tollgate.model.TenantLimit;
@@ -30,6 +34,10 @@ final class Drive {
 
     static LoadReport run(Trial trial, Venue venue, long storedEvents, Consumer<String> progress) throws IOException {
         Venue.Layout layout = venue.layout();
+        if (trial.mixed && !layout.topology().sites().stream().allMatch(Drive::hasMemory)) {
+            throw new InvalidInputException(
+                    "--mix", "needs memory_gb at every site. Start the cluster with the mix's topology, or leave out --dir and --url.");
+        }
         Set<String> sites = Set.copyOf(trial.share.sites(layout.cells()));
         int window = trial.window == null ? Integer.MAX_VALUE : trial.window;
         int warmUpWindow = Math.max(trial.window == null ? WARM_UP_WINDOW : window, trial.wan ? (int) trial.rate : 0);
@@ -41,14 +49,19 @@ final class Drive {
                 .skippedEvents(storedEvents)
                 .startAt(trial.startAt)
                 .idTag("")
+                .mix(trial.mixed ? new Mix(trial.seed) : null)
                 .progress(progress);
         Stream<TraceLine> trace = trace(trial, layout.topology(), sites);
-        if (trial.listedTenants) {
+        if (trial.listedTenants || trial.mixed) {
             List<String> names =
                     layout.topology().tenants().stream().map(TenantLimit::name).toList();
             trace = trace.map(new ListedTenants(names, layout.cells(), trial.seed + trial.share.number())::assign);
         }
         return new Load(options).run((trial.longLeases ? trace.map(Drive::withLongLease) : trace).iterator());
+    }
+
+    private static boolean hasMemory(Site site) {
+        return site.resources().containsKey(NamedResources.MEMORY_GB);
     }
 
     private static TraceLine withLongLease(TraceLine line) {

@@ -65,6 +65,11 @@ public enum Row {
         return trial;
     }
 
+    /** The others make their queries beforehand, or compare them with a replay. */
+    public boolean takesTheMix() {
+        return !isClosedLoop() && !storesHistory() && this != QUALITY && this != INTERFACE;
+    }
+
     boolean isClosedLoop() {
         return this == CONTESTED || this == ROOMY;
     }

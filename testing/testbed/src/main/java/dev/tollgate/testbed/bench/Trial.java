@@ -1,6 +1,7 @@
 package dev.tollgate.testbed.bench;
 
 import dev.tollgate.analysis.workload.Estates;
+import dev.tollgate.analysis.workload.Mix;
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.model.Topology;
@@ -24,6 +25,8 @@ public final class Trial {
     public boolean longLeases;
     /** Whether the queries are those of the topology's tenants, in place of the shape's. */
     public boolean listedTenants;
+    /** Whether the queries and a fresh cluster's tenants are those of the {@link Mix}. It implies the listed tenants. */
+    public boolean mixed;
     /** The queries offered each second, by all shares together. They are sized so that this rate makes the load. */
     public double rate = 1000;
     /** The core-seconds offered, over those of the estate. */
@@ -61,7 +64,8 @@ public final class Trial {
 
     /** The estate on which a cluster is started, if none is given. */
     Topology topology() {
-        return sites == null ? Estates.builtIn() : Estates.synthetic(sites, seed);
+        Topology plain = sites == null ? Estates.builtIn() : Estates.synthetic(sites, seed);
+        return mixed ? new Mix(seed).mixed(plain, Mix.USUAL_TENANTS) : plain;
     }
 
     Workload workload(Topology topology) {

@@ -93,6 +93,11 @@ final class TrialOptions {
     @Option(names = "--listed-tenants", description = "Spreads the queries unevenly over the topology's tenants.")
     boolean listedTenants;
 
+    @Option(
+            names = "--mix",
+            description = "Adds deadlines, preemption, memory, labels, replacements and 10,000 nested tenants.")
+    boolean mix;
+
     @Option(names = "--via", paramLabel = "HOW", description = "For contested and roomy: batch, put or client.")
     Via via = Via.BATCH;
 
@@ -142,6 +147,10 @@ final class TrialOptions {
         trial.auditOnlyNew = auditOnlyNew;
         trial.longLeases = longLeases;
         trial.listedTenants = listedTenants;
+        if (mix && !row.takesTheMix()) {
+            throw new InvalidInputException("--mix", "does not go with the row " + row + ". Try peak, batch, lan or wan.");
+        }
+        trial.mixed = mix;
         trial.via = via;
         trial.size = size != null ? size : trial.size;
         trial.audited = !noAudit;

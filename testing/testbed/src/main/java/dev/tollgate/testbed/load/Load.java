@@ -110,19 +110,12 @@ public final class Load {
             do {
                 pause(Math.min(WATCH_US, dueUs - ClientClock.micros()));
             } while (ClientClock.micros() < dueUs && !stopped);
-            if (!isToBeSent(line)) {
+            traffic.replaceWhatIsDue();
+            if (traffic.undecided() >= (line.atS() < options.warmUpS ? options.warmUpWindow : options.window)) {
                 tally.skipped(dueUs);
             } else if (!stopped) {
-                traffic.submit(line, dueUs);
+                traffic.submit(options.mix == null ? line : options.mix.mixed(line), dueUs);
             }
-        }
-
-        /** A replacement that had to pass the window too would be skipped far more often than other queries. */
-        private boolean isToBeSent(TraceLine line) {
-            String replaced = line.query().replaces();
-            return replaced != null && options.holdersReplace
-                    ? traffic.isRunning(replaced)
-                    : traffic.undecided() < (line.atS() < options.warmUpS ? options.warmUpWindow : options.window);
         }
 
         void end() {

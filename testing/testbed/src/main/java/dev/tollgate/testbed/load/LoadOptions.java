@@ -1,5 +1,6 @@
 package dev.tollgate.testbed.load;
 
+import dev.tollgate.analysis.workload.Mix;
 import dev.tollgate.audit.Outage;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.deploy.Target;
@@ -19,7 +20,6 @@ public final class LoadOptions {
     double warmUpS;
     long skippedEvents;
     double abandonPercent;
-    boolean holdersReplace;
     int window = Integer.MAX_VALUE;
     int warmUpWindow = Integer.MAX_VALUE;
 
@@ -28,6 +28,9 @@ public final class LoadOptions {
 
     @Nullable
     Instant startAt;
+
+    @Nullable
+    Mix mix;
 
     Runner runner = Runner.waiting(0);
     Supplier<List<Outage>> outages = List::of;
@@ -85,9 +88,9 @@ public final class LoadOptions {
         return this;
     }
 
-    /** Whether a replacement is sent just if the query that it replaces is running, as its holder would. */
-    public LoadOptions holdersReplace(boolean value) {
-        holdersReplace = value;
+    /** Each query is mixed as it is sent, and some are replaced while they run. Null leaves the trace as it is. */
+    public LoadOptions mix(@Nullable Mix value) {
+        mix = value;
         return this;
     }
 

@@ -55,7 +55,7 @@ public record LoadReport(
      * The part of the load that follows the warm-up.
      *
      * @param decisionsPerS those that came before the sending ended
-     * @param skipped queries that were not sent because the window was full, or there was nothing to replace
+     * @param skipped queries that were not sent because the window was full
      * @param busy submits that got 429 and were not retried
      */
     public record Timed(long decisions, long admitted, double decisionsPerS, long skipped, long busy, Waits busyMs) {}

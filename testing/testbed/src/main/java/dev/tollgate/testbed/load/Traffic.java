@@ -1,5 +1,7 @@
 package dev.tollgate.testbed.load;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.audit.Audit;
 import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.Reservation;
@@ -20,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The queries of a load, each from its submission to its end. */
 final class Traffic {
@@ -27,8 +30,6 @@ final class Traffic {
     private static final int MOST_ENDINGS_AT_ONCE = 4000;
 
     private record Abandoned(String id, long giveUpUs) {}
-
-    private record Running(Reservation reservation, CompletableFuture<Optional<Actual>> work) {}
 
     private final SiteClients clients;
     private final LoadOptions options;
@@ -39,10 +40,13 @@ final class Traffic {
     /** Undecided too. They may wait for as long as their deadlines allow, which is no reason to go on. */
     private final AtomicInteger withDeadlines = new AtomicInteger();
 
-    private final Map<String, Running> running = new ConcurrentHashMap<>();
+    private final Map<String, CompletableFuture<Optional<Actual>>> running = new ConcurrentHashMap<>();
     private final Queue<Abandoned> abandoned = new ConcurrentLinkedQueue<>();
     /** Calls that have been made, and whose answers have not been dealt with. */
     private final AtomicInteger open = new AtomicInteger();
+
+    /** Null unless the load is mixed. */
+    private final @Nullable Replacements replacements;
 
     private volatile boolean ending;
 
@@ -50,14 +54,11 @@ final class Traffic {
         this.clients = clients;
         this.options = options;
         this.tally = tally;
+        replacements = options.mix == null ? null : new Replacements(options.mix);
     }
 
     int running() {
         return running.size();
-    }
-
-    boolean isRunning(String id) {
-        return running.containsKey(id);
     }
 
     int undecided() {
@@ -113,6 +114,16 @@ final class Traffic {
                 });
     }
 
+    /** Only a holder replaces, so the replacement of a query that has stopped is dropped. */
+    void replaceWhatIsDue() {
+        long nowUs = ClientClock.micros();
+        for (TraceLine next; replacements != null && (next = replacements.takeDue(nowUs)) != null; ) {
+            if (running.containsKey(requireNonNull(next.query().replaces()))) {
+                submit(next, nowUs);
+            }
+        }
+    }
+
     void cancelUndecided() {
         ending = true;
         List.copyOf(undecided).forEach(this::cancel);
@@ -121,7 +132,7 @@ final class Traffic {
     /** Cuts short as many running queries as the cluster can be asked to end now. */
     void endSome() {
         int room = Math.max(0, MOST_ENDINGS_AT_ONCE - open.get());
-        running.values().stream().limit(room).toList().forEach(query -> query.work.cancel(false));
+        running.values().stream().limit(room).toList().forEach(work -> work.cancel(false));
     }
 
     /** Reads the abandoned leases, and forgets those that have ended, or that the audit can by now call overdue. */
@@ -144,9 +155,9 @@ final class Traffic {
 
     /** The old query's room stays reserved until its holder says that it has left. */
     private void settleReplacement(String oldId, Reservation replacement) {
-        Running old = running.get(oldId);
+        CompletableFuture<?> old = running.get(oldId);
         if (old != null && replacement.record().decision() instanceof Decision.Admission) {
-            old.work.cancel(false);
+            old.cancel(false);
         } else {
             beingReplaced.remove(oldId);
         }
@@ -162,7 +173,10 @@ final class Traffic {
             return;
         }
         CompletableFuture<Optional<Actual>> work = options.runner.run(line, reservation, sinceS(dueUs));
-        running.put(reservation.id(), new Running(reservation, work));
+        running.put(reservation.id(), work);
+        if (replacements != null) {
+            replacements.started(line, ClientClock.micros());
+        }
         var unusedLoss = reservation.lost().thenAccept(why -> {
             if (reservation.gaveUp() || reservation.preempted()) {
                 tally.stopped(why);
