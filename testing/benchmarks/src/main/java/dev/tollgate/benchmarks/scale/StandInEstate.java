@@ -4,6 +4,7 @@ import static dev.tollgate.benchmarks.scale.StandInSettings.MS;
 import static dev.tollgate.benchmarks.scale.StandInSettings.S;
 
 import dev.tollgate.admission.liveness.ProofOfLife;
+import dev.tollgate.analysis.workload.Mix;
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.model.Cell;
 import dev.tollgate.model.ClusterConfig;
@@ -20,11 +21,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The sites, links, tenants and delays of journal/three-hundred-sites.md. Each region is a cell. */
 final class StandInEstate {
     final ClusterConfig config;
     final Estate estate;
+    /** Null for plain traffic. */
+    final @Nullable Mix mix;
 
     private final StandInSettings settings;
     /** Longer until the estate is filled, which lets the cells wait less for each other. */
@@ -49,6 +53,10 @@ final class StandInEstate {
             layout.add(new Cell("r" + layout.size(), names, names.subList(0, 5)));
         }
         Topology topology = new Topology(regions.stream().flatMap(List::stream).toList(), mesh(regions), limits);
+        mix = settings.mix ? new Mix(settings.seed) : null;
+        if (mix != null) {
+            topology = mix.mixed(topology, settings.tenants);
+        }
         config = ClusterConfig.found(topology, layout).withClusterId("0123456789abcdef");
         estate = new Estate(config);
     }
@@ -150,7 +158,10 @@ final class StandInEstate {
         boolean away = dice.nextDouble() < 0.05;
         int count = away ? settings.tenants : (settings.tenants - cell + settings.cells - 1) / settings.cells;
         int rank = Math.min(count, (int) Math.pow(count + 1, dice.nextDouble())) - 1;
-        return "t" + (away ? rank : cell + settings.cells * rank);
+        int tenant = away ? rank : cell + settings.cells * rank;
+        return mix == null
+                ? "t" + tenant
+                : config.topology().tenants().get(tenant).name();
     }
 
     /** That share of the traffic's queries, each of its usual size. */

@@ -3,6 +3,7 @@ package dev.tollgate.benchmarks.scale;
 import dev.tollgate.replica.PlannerPool;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** The stand-in's {@code NAME=VALUE} arguments, and the timetable of a run in microseconds. */
@@ -17,6 +18,13 @@ final class StandInSettings {
     /** The estate is full, and the traffic starts. */
     static final long STARTED = FOUNDED + 6 * S;
 
+    /** Words that stand for several settings. A later setting overrides an earlier one. */
+    private static final Map<String, String> SHORTHANDS = Map.of(
+            "mix", "mix=1",
+            "small", "sites=100 cells=8 tenants=3300 rate=33000",
+            "four-cells", "sites=52 cells=4 rate=17000",
+            "one-cell", "sites=12 cells=1 rate=5000");
+
     private final Map<String, String> unread = new HashMap<>();
 
     final double rate;
@@ -24,6 +32,9 @@ final class StandInSettings {
     final int cells;
     final int tenants;
     final boolean limits;
+    /** Whether the tenants and queries are those of the {@link dev.tollgate.analysis.workload.Mix}. */
+    final boolean mix;
+
     final String shape;
     /** The work offered, as a share of the estate's cores. */
     final double load;
@@ -77,17 +88,21 @@ final class StandInSettings {
 
     StandInSettings(String... arguments) {
         for (String argument : arguments) {
-            String[] pair = argument.split("=", 2);
-            if (pair.length < 2) {
-                throw new IllegalArgumentException(argument + " is not NAME=VALUE.");
+            for (String setting : SHORTHANDS.getOrDefault(argument, argument).split(" (?=\\w+=)", -1)) {
+                String[] pair = setting.split("=", 2);
+                if (pair.length < 2) {
+                    throw new IllegalArgumentException(
+                            argument + " is neither NAME=VALUE nor one of " + new TreeSet<>(SHORTHANDS.keySet()) + ".");
+                }
+                unread.put(pair[0], pair[1]);
             }
-            unread.put(pair[0], pair[1]);
         }
         rate = number("rate", 100_000);
         sites = (int) number("sites", 300);
         cells = (int) number("cells", 24);
         tenants = (int) number("tenants", 10_000);
         limits = number("limits", 1) > 0;
+        mix = number("mix", 0) > 0;
         shape = unread.containsKey("shape") ? unread.remove("shape") : "day";
         load = number("load", 0.9);
         age = number("age", 35);
