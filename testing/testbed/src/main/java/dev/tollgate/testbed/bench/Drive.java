@@ -4,9 +4,9 @@ import dev.tollgate.analysis.workload.Mix;
 import dev.tollgate.analysis.workload.Workload;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.NamedResources;
-import dev.tollgate.model.Site;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryId;
+import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.model.TraceLine;
@@ -36,7 +36,8 @@ final class Drive {
         Venue.Layout layout = venue.layout();
         if (trial.mixed && !layout.topology().sites().stream().allMatch(Drive::hasMemory)) {
             throw new InvalidInputException(
-                    "--mix", "needs memory_gb at every site. Start the cluster with the mix's topology, or leave out --dir and --url.");
+                    "--mix",
+                    "needs memory_gb at every site. Start the cluster with the mix's topology, or leave out --dir and --url.");
         }
         Set<String> sites = Set.copyOf(trial.share.sites(layout.cells()));
         int window = trial.window == null ? Integer.MAX_VALUE : trial.window;

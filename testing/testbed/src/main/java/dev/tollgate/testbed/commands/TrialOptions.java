@@ -148,7 +148,8 @@ final class TrialOptions {
         trial.longLeases = longLeases;
         trial.listedTenants = listedTenants;
         if (mix && !row.takesTheMix()) {
-            throw new InvalidInputException("--mix", "does not go with the row " + row + ". Try peak, batch, lan or wan.");
+            throw new InvalidInputException(
+                    "--mix", "does not go with the row " + row + ". Try peak, batch, lan or wan.");
         }
         trial.mixed = mix;
         trial.via = via;

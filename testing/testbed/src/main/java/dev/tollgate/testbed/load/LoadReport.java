@@ -73,7 +73,12 @@ public record LoadReport(
      * @param endings finished, refused, gave_up, failed, replaced, or stopped by the load's end
      */
     public record Kind(
-            long sent, long admitted, long onSpare, Map<String, Long> reasons, Map<String, Long> endings, Waits waitMs) {}
+            long sent,
+            long admitted,
+            long onSpare,
+            Map<String, Long> reasons,
+            Map<String, Long> endings,
+            Waits waitMs) {}
 
     /** The first of several messages that differ only in their names and figures, and the seconds of the load that had them. */
     public record Message(long count, long firstSecond, long lastSecond, String text) {}
