@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitFromSendMs from when it was handed to the client
  * @param lateMs from the first of those to the second, which is the load's own delay
  * @param kinds by name: plain, deadline, preemptible and replacement
- * @param messages a sample for each reason of a refusal, and for {@code busy}, {@code error}, {@code lost} and {@code stopped}
+ * @param messages a sample for each reason of a refusal, and for "busy", "error", "lost" and "stopped"
  * @param unreachable a sample of the refusals for that reason
  */
 public record LoadReport(
