@@ -2,6 +2,7 @@ package dev.tollgate.admission.state;
 
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
+import java.util.AbstractList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -81,9 +82,23 @@ final class Overlay implements Room {
     @Override
     public List<ResourceState> poolsOf(ResourceState site) {
         List<ResourceState> pools = base.poolsOf(site);
-        return pools.isEmpty()
-                ? pools
-                : pools.stream().map(pool -> get(pool.index)).toList();
+        // A site may have thousands, and most callers read only the first.
+        return new AbstractList<>() {
+            @Override
+            public ResourceState get(int place) {
+                return Overlay.this.get(pools.get(place).index);
+            }
+
+            @Override
+            public int size() {
+                return pools.size();
+            }
+        };
+    }
+
+    @Override
+    public Room live() {
+        return base.live();
     }
 
     @Override

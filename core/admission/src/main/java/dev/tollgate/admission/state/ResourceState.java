@@ -4,6 +4,7 @@ import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Resource;
 import java.util.BitSet;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One resource as this cell's leader sees it: the committed accounts, and what it has planned ahead of them. Each group
@@ -23,6 +24,11 @@ public final class ResourceState implements Cloneable {
 
     /** The resources that have changed in any way since a {@link FrozenRoom} was last made. */
     private final BitSet unfrozen;
+
+    /** If it is a pool whose idle cores are being lent: where it marks its place at each change. */
+    private @Nullable BitSet changedPools;
+
+    private int placeAmongPools;
 
     // From the ledger.
     private Resource resource;
@@ -187,6 +193,11 @@ public final class ResourceState implements Cloneable {
         return nothingElse ? 0 : Math.max(0, need() + held + usedByOthers);
     }
 
+    /** What no cell has reserved or planned. */
+    long idle() {
+        return Math.max(0, capacity() - used() + held);
+    }
+
     /** What the cell may reserve without asking anyone. */
     public long holding() {
         return owned ? capacity() - withheld - overdraft - onLoan : onLoan;
@@ -262,6 +273,14 @@ public final class ResourceState implements Cloneable {
             onChange.accept(this);
         }
         unfrozen.set(index);
+        if (changedPools != null) {
+            changedPools.set(placeAmongPools);
+        }
+    }
+
+    void markChangesIn(BitSet changes, int place) {
+        changedPools = changes;
+        placeAmongPools = place;
     }
 
     public void markBooked(long now) {

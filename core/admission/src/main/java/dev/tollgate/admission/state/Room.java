@@ -31,6 +31,11 @@ public interface Room extends AvailableCapacity {
 
     SpareDemand spareDemand();
 
+    /** This room without what a plan supposes. */
+    default Room live() {
+        return this;
+    }
+
     default Estate estate() {
         return ledger().estate();
     }
@@ -54,9 +59,8 @@ public interface Room extends AvailableCapacity {
         Map<String, Long> idle = new TreeMap<>();
         for (ResourceState pool : poolsOf(get(resource))) {
             String name = pool.resource().name();
-            long amount = pool.capacity() - pool.used() + pool.held();
-            if (amount > 0 && !Guarantees.isShared(name)) {
-                idle.put(Guarantees.tenantOf(name), amount);
+            if (pool.idle() > 0 && !Guarantees.isShared(name)) {
+                idle.put(Guarantees.tenantOf(name), pool.idle());
             }
         }
         return idle;
