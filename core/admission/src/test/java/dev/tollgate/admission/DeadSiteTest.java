@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** How long a query that needs a dead site is kept, and whether its node hears of that. Five sites stand in a ring. */
 class DeadSiteTest {
@@ -121,6 +123,39 @@ class DeadSiteTest {
         star.submit(7.5, query, 1);
         star.runUntil(8);
         assertThat(star.results.get("q").outcome()).isEqualTo("admit");
+    }
+
+    /** The cheapest sites answer all the time, so they are not silent, but each answer takes 1.7 s. */
+    @ParameterizedTest
+    @CsvSource({
+        "1, s1 s2, admit, 5.8",
+        "2, s1 s2 s3, admit, 6.6",
+        "1, s1, unreachable, 6.6",
+        "2, s1 s2, unreachable, 6.6"
+    })
+    void aLateSiteRefusesOnlyAQueryThatCannotDoWithoutIt(int late, String sites, String outcome, double byS) {
+        OneCell star = new OneCell(
+                new Topology(
+                        IntStream.range(0, 20)
+                                .mapToObj(site -> new Site("s" + site, "r", 10, 10))
+                                .toList(),
+                        IntStream.range(1, 20)
+                                .mapToObj(site -> new Link("s0", "s" + site, 10, 0.02 * site, 10))
+                                .toList()),
+                LearnedPricing.policy());
+        IntStream.rangeClosed(1, late).forEach(site -> star.delays.put("s" + site, 1700 * Timeline.MILLISECOND));
+        // A leader that hears mostly late echoes blames itself.
+        IntStream.range(0, 1600).forEach(number -> star.submit(number / 200.0, reading("other" + number, "s9"), 0.01));
+        star.submit(
+                5,
+                reading("q", "s0").toBuilder()
+                        .computeSites(List.of(sites.split(" ")))
+                        .build(),
+                1);
+        star.runUntil(9);
+
+        assertThat(star.results.get("q").outcome()).isEqualTo(outcome);
+        assertThat(star.results.get("q").atS()).isBetween(5.7, byS);
     }
 
     private void ask(double atS, Query query, long number) {

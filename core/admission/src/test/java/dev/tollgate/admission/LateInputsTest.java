@@ -339,6 +339,25 @@ class LateInputsTest implements Outbox {
         }
     }
 
+    /** Both lenders keep sending gossip, but only the second lends. */
+    @Test
+    void aQueryIsPlacedWithoutALenderThatIsLate() {
+        List<Answer> answers =
+                send(new Request.Submit(Query.of("q@s1", 10, List.of(Input.of(List.of("s0", "s2"), 1, 4))), 10_000));
+        for (int passed = 0; passed < 1400; passed += 100) {
+            hear(0, 0, 0, null, List.of());
+            hear(2, passed < 900 ? 0 : 5000, 0, null, List.of());
+            passWithLiveSites(100);
+            settle();
+        }
+
+        assertThat(decisionAmong(answers))
+                .isInstanceOfSatisfying(
+                        Decision.Admission.class,
+                        admission -> assertThat(admission.placement().reserved().millicores())
+                                .containsOnlyKeys("s2"));
+    }
+
     @Test
     void underLastingOverloadEachRefusalWaitsForNewsAndNoLonger() {
         for (int i = 0; i < 30; i++) {

@@ -1,6 +1,7 @@
 package dev.tollgate.admission.scheduling;
 
 import dev.tollgate.admission.attempts.Booking;
+import dev.tollgate.admission.attempts.Latecomers;
 import dev.tollgate.admission.state.Overdraft;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.ResourceStates;
@@ -156,6 +157,15 @@ final class Earmarks {
                 .filter(claim -> !booking.earmarked[claim])
                 .count();
         return lacking > 0 && lacking == booking.missing;
+    }
+
+    /** Notes the loans and recalls that the booking has asked for, and still lacks. */
+    void noteLacking(Booking booking, Latecomers latecomers) {
+        for (int claim = 0; claim < booking.claims.size(); claim++) {
+            if (!booking.earmarked[claim] && !booking.deferred.contains(claim)) {
+                latecomers.addLacking(resourceOf(booking, claim));
+            }
+        }
     }
 
     private void meet(Shortfall shortfall, ResourceState resource) {

@@ -384,6 +384,12 @@ public final class ResourceState implements Cloneable {
         return copy;
     }
 
+    ResourceState copyWithSilentOwner() {
+        ResourceState copy = copy();
+        copy.ownerSilent = true;
+        return copy;
+    }
+
     /** A change to a copy would be lost, so it fails. */
     private ResourceState copy() {
         try {

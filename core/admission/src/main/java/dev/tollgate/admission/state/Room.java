@@ -87,6 +87,11 @@ public interface Room extends AvailableCapacity {
         return Overlay.reaching(this, answers);
     }
 
+    /** As if no more of those resources could be borrowed or recalled. */
+    default Room withoutLoansOf(Predicate<ResourceState> stuck) {
+        return Overlay.lazy(this, state -> stuck.test(state) ? state.copyWithSilentOwner() : state);
+    }
+
     /** As if nothing ran, and of sites and links only those amounts were free. */
     default Room withOnly(Claims claims) {
         return Overlay.only(this, claims);
