@@ -42,6 +42,8 @@ A larger replacement pays its plan, less what a cancellation would refund. Three
 - A refund pays debts first, or a submit right after a cancel could take it.
 - What a long promise to the old query rests on is set aside until that ID is completed.
 
+A replacement with no more cores can still add room, at another site. It pays nothing at admission, inherits only the credit, and runs on what the old promises do not rest on ([NEW5260](bugs/bug-NEW5260-replacement-outruns-core-hours.md)).
+
 Charging only the added cores was simpler, but refuses a growth that the old plan has paid for.
 
 ## What it costs

@@ -12,4 +12,4 @@ A site was reserved for 6,000 core-s on a budget of 360, and usage showed under 
 
 **Test.** `PaidPromisesTest.keptRoomIsChargedAndIsInTheHistory`, its two tricks `KEPT_FOR_*`, and `MeterTest.roomThatIsKeptAfterAReleaseCountsUntilItIsGivenUp`.
 
-**What is left.** [NEW5260](bug-NEW5260-replacement-outruns-core-hours.md).
+The fix left [NEW5260](bug-NEW5260-replacement-outruns-core-hours.md), which is fixed too.

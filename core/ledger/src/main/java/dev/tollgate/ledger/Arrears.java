@@ -48,6 +48,11 @@ public final class Arrears {
         return byBudget.containsKey(budget);
     }
 
+    long owed(String budget) {
+        Debt debt = byBudget.get(budget);
+        return debt == null ? 0 : debt.owed;
+    }
+
     /** The oldest debt on any of those budgets. */
     @Nullable
     Debt oldestOf(List<String> budgets) {

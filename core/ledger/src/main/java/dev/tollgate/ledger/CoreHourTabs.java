@@ -131,8 +131,12 @@ public final class CoreHourTabs {
         return Tab.dueFrom(query, old.run, byId.get(old.id), accounts.estate(), arrears::isOwed, leases.runTime());
     }
 
-    /** Call it before the query that it replaces is released, and {@link #granted} once its lease exists. */
-    void open(Query query, Placement placement, Leases.@Nullable Held replaced, Claims paid) {
+    /**
+     * Call it before the query that it replaces is released, and {@link #granted} once its lease exists.
+     *
+     * @param kept the millicores that its line will keep on top of its own
+     */
+    void open(Query query, Placement placement, Leases.@Nullable Held replaced, long kept, Claims paid) {
         Tab old = replaced == null ? null : takeCharged(replaced.id);
         boolean goesOn = replaced != null && !Tab.grows(query, replaced.run);
         List<String> present = budgetsOf(query.tenant());
@@ -151,23 +155,35 @@ public final class CoreHourTabs {
         long reserved = placement.reserved().millicores().values().stream()
                 .mapToLong(Long::longValue)
                 .sum();
+        Tab.Room room =
+                Tab.Room.ofLive(reserved, Math.round(query.cores() * 1000)).keeping(kept, replaced != null);
+        Tab.Prepaid prepaid = goesOn && old != null ? old.prepaid() : prepaid(query, paid, line);
+        RunTime until = old != null && (goesOn || old.cover().stoppedBy() != null)
+                ? old.cover().until()
+                : now;
+        // The old cover was worked out for the old room, so it cannot pay for more, as after a move to another site.
+        if (goesOn
+                && replaced != null
+                && old != null
+                && room.most() > old.room().most()) {
+            until = until.min(now.plusMs(CoreHours.CREDIT_MS));
+            prepaid = prepaid.pledging(promisedPastTheCredit(replaced, old));
+        }
         Tab.Cover cover = new Tab.Cover(
-                old != null && (goesOn || old.cover().stoppedBy() != null)
-                        ? old.cover().until()
-                        : now,
+                until,
                 0,
                 CoreHours.hasLongLease(query) || (old != null && old.cover().longLease()),
                 old == null ? null : old.cover().stoppedBy());
-        Tab tab = covered(new Tab(
-                query.id(),
-                budgets,
-                Tab.Room.ofLive(reserved, Math.round(query.cores() * 1000)),
-                goesOn && old != null ? old.prepaid() : prepaid(query, paid, line),
-                cover,
-                now,
-                now));
+        Tab tab = covered(new Tab(query.id(), budgets, room, prepaid, cover, now, now));
         // A line of short replacements is counted as often as one long query.
         putChanged(old == null ? tab : tab.dueAt(tab.dueAt().min(old.dueAt())));
+    }
+
+    /** What the line may use, on the promises that it has had so far, after the time that it gets on credit. */
+    private long promisedPastTheCredit(Leases.Held held, Tab tab) {
+        long untilMs =
+                Math.max(held.asPromised().deadlineMs(), leaseManager.replaced().promisedUntilMs(held));
+        return tab.room().mostUsedIn(Math.max(0, untilMs - leases.deadlineFor(CoreHours.CREDIT_MS)));
     }
 
     void granted(String id) {
@@ -184,11 +200,33 @@ public final class CoreHourTabs {
     /** The room that the query's line keeps has changed. */
     void keeps(String id, long millicores, boolean any) {
         Tab tab = takeCharged(id);
-        if (tab != null) {
-            Tab.Prepaid paid = tab.prepaid();
-            putOrClose(tab.with(tab.room().keeping(millicores, any))
-                    .with(any ? paid : paid.with(paid.left() + paid.pledged(), 0)));
+        if (tab == null) {
+            return;
         }
+        Tab next = tab.with(tab.room().keeping(millicores, any));
+        Leases.Held held = tab.room().live() && (!any || millicores < tab.room().kept()) ? leases.find(id) : null;
+        if (held != null) {
+            // What is paid lasts longer now, and the holder's next renewal should show that.
+            next = covered(any ? next : unpledged(next, held)).dueAt(tab.dueAt());
+            limitLease(next);
+        }
+        putOrClose(next);
+    }
+
+    /**
+     * The line gets back what was set aside. It has run on credit meanwhile, so debts come first. Otherwise one move after
+     * another would leave its plan unused for ever.
+     */
+    private Tab unpledged(Tab tab, Leases.Held held) {
+        Tab.Prepaid paid = tab.prepaid();
+        if (paid.pledged() == 0) {
+            return tab;
+        }
+        long owed = tab.budgets().stream().mapToLong(arrears::owed).max().orElse(0);
+        long forDebts = isOfToday(paid) ? Math.min(owed, Math.min(paid.pledged(), paid.refundable())) : 0;
+        giveBack(paid, forDebts);
+        Query query = requireNonNull(leaseManager.decided(held).query());
+        return tab.with(paid.unpledged(forDebts, CoreHours.deposit(query, accounts.estate())));
     }
 
     void released(String id) {
@@ -352,13 +390,20 @@ public final class CoreHourTabs {
         }
     }
 
-    /** Debts come first, or a new query could take the refund before the leader has booked them. */
     private void refund(Tab tab) {
         Tab.Prepaid paid = tab.prepaid();
-        long amount = Math.min(paid.left() + paid.deposit() + paid.pledged(), paid.refundable());
+        giveBack(paid, Math.min(paid.left() + paid.deposit() + paid.pledged(), paid.refundable()));
+    }
+
+    private boolean isOfToday(Tab.Prepaid paid) {
+        return paid.day() >= BillingPeriod.DAY.at(accounts.earliestDateMs());
+    }
+
+    /** Debts come first, or a new query could take the refund before the leader has booked them. */
+    private void giveBack(Tab.Prepaid paid, long amount) {
         if (amount > 0) {
             Estate estate = accounts.estate();
-            boolean paysDebts = paid.day() >= BillingPeriod.DAY.at(accounts.earliestDateMs());
+            boolean paysDebts = isOfToday(paid);
             for (int budget : paid.paidTo()) {
                 String name = estate.resource(estate.successor(budget)).name();
                 long rest = paysDebts ? arrears.pay(name, amount, leases.runTime()) : amount;

@@ -40,6 +40,10 @@ final class KeptRoom implements ReplacedLeases.Listener {
         }
     }
 
+    long millicoresOf(Claims kept) {
+        return millicoresOf(onServers(kept));
+    }
+
     void endBatch() {
         if (!untold.isEmpty()) {
             untold.forEach(this::tell);

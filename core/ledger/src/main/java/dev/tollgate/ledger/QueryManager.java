@@ -193,7 +193,8 @@ final class QueryManager {
             return new Outcome.Refused(obstacle);
         }
         if (retired == null) {
-            coreHours.open(query, admission.placement(), old, plan);
+            long kept = old == null ? 0 : keptRoom.millicoresOf(takenOver.less(claims));
+            coreHours.open(query, admission.placement(), old, kept, plan);
         } else {
             retired.open(query, admission.placement(), plan);
         }

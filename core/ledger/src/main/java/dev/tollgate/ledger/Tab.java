@@ -38,19 +38,44 @@ public record Tab(
         Room keeping(long millicores, boolean any) {
             return new Room(live, reserved, fullSpeed, millicores, any);
         }
+
+        /** The most that it can be charged for at once. */
+        long most() {
+            return Math.max(reserved, fullSpeed) + kept;
+        }
+
+        long mostUsedIn(long ms) {
+            return (long) (most() * (ms / 1e3));
+        }
     }
 
     /**
      * What has been paid and not used.
      *
      * @param deposit see {@link CoreHours#deposit}. Nothing is charged to it before the line ends.
-     * @param pledged set aside for long promises to replaced queries, so that a larger successor cannot use it up
+     * @param pledged set aside for long promises to replaced queries, so that a successor that adds room cannot use it up
      * @param refundable how much was paid to {@code paidTo} on {@code day}
      * @param day the last in which that can have been paid
      */
     public record Prepaid(long left, long deposit, long pledged, long refundable, List<Integer> paidTo, long day) {
         Prepaid with(long newLeft, long newPledged) {
             return new Prepaid(newLeft, deposit, newPledged, refundable, paidTo, day);
+        }
+
+        /** With at least that much set aside, or else all of it. The deposit is taken last. */
+        Prepaid pledging(long amount) {
+            long lacking = Math.max(0, amount - pledged);
+            long ofLeft = Math.min(left, lacking);
+            long ofDeposit = Math.min(deposit, lacking - ofLeft);
+            return new Prepaid(
+                    left - ofLeft, deposit - ofDeposit, pledged + ofLeft + ofDeposit, refundable, paidTo, day);
+        }
+
+        /** With nothing set aside. What was, and has not been given back, fills the deposit first. */
+        Prepaid unpledged(long givenBack, long fullDeposit) {
+            long rest = pledged - givenBack;
+            long toDeposit = Math.min(rest, Math.max(0, fullDeposit - deposit));
+            return new Prepaid(left + rest - toDeposit, deposit + toDeposit, 0, refundable - givenBack, paidTo, day);
         }
 
         Prepaid paidBy(long latestDay) {
@@ -116,7 +141,7 @@ public record Tab(
     }
 
     private long msFor(long amount) {
-        long millicores = Math.max(room.reserved, room.fullSpeed) + room.kept;
+        long millicores = room.most();
         return millicores == 0 ? RunTime.NEVER.ms() : (long) Math.min(1e15, 1e3 * amount / millicores);
     }
 

@@ -20,11 +20,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * No tenant uses more core-hours than its budgets of the days so far, and {@link CoreHours#MARGIN_S} of the most cores that it has
- * held at once in each cell. Use is by the world's clock: a holder runs the largest query of its line that it has been promised
- * and has not ended, and has the spare that sites tell of. Time in which its cell commits nothing is left out.
+ * held at once in each cell. Use is by the world's clock: at each site, a holder has the largest reservation of its line that it
+ * has been promised and has not ended. It also has the spare that sites tell of. Time in which its cell commits nothing is left out.
  */
 public final class CoreHoursStayInBudget implements Invariant {
     private static final long LONGEST_STEP = RunTime.MAX_TICK_MS * Scheduler.MILLISECOND;
@@ -45,8 +46,11 @@ public final class CoreHoursStayInBudget implements Invariant {
     private static final class Admitted {
         final String line;
         final double cores;
-        final double reservedCores;
-        final double marginCoreS;
+        final Map<String, Long> millicoresBySite;
+
+        /** What its margin is above that of its reserved cores. */
+        final double spareMarginCoreS;
+
         final List<Budget> budgets;
         long promisedUntil;
 
@@ -54,16 +58,20 @@ public final class CoreHoursStayInBudget implements Invariant {
             this.line = line;
             this.budgets = budgets;
             cores = admit.query().cores();
-            reservedCores = admit.decision().placement().reserved().millicores().values().stream()
+            millicoresBySite = admit.decision().placement().reserved().millicores();
+            double reservedCores = millicoresBySite.values().stream()
                             .mapToLong(Long::longValue)
                             .sum()
                     / 1e3;
-            marginCoreS = Math.max(cores, reservedCores)
-                    * (admit.decision().placement().paced() ? CoreHours.SPARE_MARGIN_S : CoreHours.MARGIN_S);
+            spareMarginCoreS = Math.max(cores, reservedCores)
+                            * (admit.decision().placement().paced() ? CoreHours.SPARE_MARGIN_S : CoreHours.MARGIN_S)
+                    - reservedCores * CoreHours.MARGIN_S;
         }
     }
 
-    private record Share(Budget budget, String line) {}
+    /** @param site null for the line's spare */
+    private record Share(
+            Budget budget, String line, @Nullable String site) {}
 
     private record Commit(long epoch, long at) {}
 
@@ -162,10 +170,14 @@ public final class CoreHoursStayInBudget implements Invariant {
         for (String id : ids) {
             Admitted query = admitted.get(id);
             for (int at = 0; query != null && at < query.budgets.size(); at++) {
-                Share share = new Share(query.budgets.get(at), query.line);
+                Budget budget = query.budgets.get(at);
                 double seconds = Math.max(0, Math.min(now, query.promisedUntil) - from) / 1e6;
-                used.merge(share, query.reservedCores * seconds, Math::max);
-                margins.merge(share, query.marginCoreS, Math::max);
+                query.millicoresBySite.forEach((site, millicores) -> {
+                    Share share = new Share(budget, query.line, site);
+                    used.merge(share, millicores / 1e3 * seconds, Math::max);
+                    margins.merge(share, millicores / 1e3 * CoreHours.MARGIN_S, Math::max);
+                });
+                margins.merge(new Share(budget, query.line, null), query.spareMarginCoreS, Math::max);
             }
         }
         Map<Budget, Double> held = new HashMap<>();

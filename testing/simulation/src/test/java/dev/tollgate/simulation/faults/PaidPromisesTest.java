@@ -300,13 +300,60 @@ class PaidPromisesTest {
     }
 
     @Test
-    @KnownBug("NEW5260")
     void aSmallerReplacementBesideKeptRoomStaysInTheBudget() {
         regions = new Regions(TenantLimit.named("t").maxDailyCoreHours(0.5).build());
         String old = regions.admit(named(query(NA, 4, 450).withLeaseS(600)));
         String next = regions.admit(named(query(NA, 1, 450).withLeaseS(600)).withReplaces(old));
 
         assertThatCode(() -> regions.keeps(next, 2000)).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"30, 4", "600, 4", "30, 4.5", "600, 4.5"})
+    void movingThroughSitesWhileTheirRoomIsKeptStaysInTheBudget(int leaseS, double cores) {
+        regions = new Regions(TenantLimit.named("t").maxDailyCoreHours(2.0).build());
+        String id = regions.admit(named(query(NA, 4, 900).withLeaseS(leaseS)));
+        List<String> sites = List.of("na1", "eu0", "eu1", "ap0", "ap1", "na0");
+        for (int move = 0; move < 500 && regions.keeps(id, 4); move++) {
+            Query next = named(queryAt(sites.get(move % sites.size()), cores, 700))
+                    .withLeaseS(leaseS)
+                    .withReplaces(id);
+            id = regions.submit(next).mayRun() ? next.id() : id;
+        }
+        regions.stage.runFor(leaseS);
+
+        assertThat(regions.read(id).lease().preempted()).isEqualTo(SPENT);
+    }
+
+    @Test
+    void aMovedQueryHasItsLongLeaseAndItsDepositBackOnceTheOldIdIsCompleted() {
+        regions = new Regions(TenantLimit.named("t").maxDailyCoreHours(100.0).build());
+        String old = regions.admit(named(query(NA, 4, 10).withLeaseS(600)));
+        QueryRecord moved =
+                regions.submit(named(queryAt("na1", 4, 10)).withLeaseS(600).withReplaces(old));
+        regions.ask(old, new Request.Complete(old, null, "me"));
+        QueryRecord alone = regions.renew(moved.id());
+        regions.keeps(moved.id(), 700);
+
+        assertThat(moved.lease().remainingS()).isBetween(70.0, 90.0);
+        assertThat(List.of(alone, regions.renew(moved.id())))
+                .allMatch(record -> record.lease().remainingS() > 590);
+    }
+
+    @Test
+    void whatAMoveSetAsidePaysTheDebtThatTheMoveMade() {
+        regions = new Regions(TenantLimit.named("t").maxDailyCoreHours(1.0).build());
+        String old = regions.admit(named(query(owner(), 10, 360).withLeaseS(1000)));
+        String site = List.of("na1", "eu1", "ap1").get(owner());
+        Query next = named(query(owner(), 10, 360).withLeaseS(1000)).withReplaces(old);
+        String moved = regions.admit(
+                next.toBuilder().inputs(queryAt(site, 10, 360).inputs()).build());
+        regions.stage.runFor(30);
+        regions.ask(old, new Request.Complete(old, null, "me"));
+        regions.ask(moved, new Request.Complete(moved, null, "me"));
+
+        assertThat(regions.reasonFor(query(owner(), 10, 305))).isEqualTo("over_budget");
+        regions.admit(query(owner(), 10, 295));
     }
 
     @Test
@@ -428,6 +475,13 @@ class PaidPromisesTest {
 
     private static Query named(Query query) {
         return query.toBuilder().labels(Map.of(Holder.LABEL, "me")).build();
+    }
+
+    private Query queryAt(String site, double cores, double durationS) {
+        return regions.pinned(NA, site, cores).toBuilder()
+                .tenant("t")
+                .durationS(durationS)
+                .build();
     }
 
     private Query query(int home, double cores, double durationS) {
