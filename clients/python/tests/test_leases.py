@@ -3,7 +3,7 @@
 from collections.abc import Callable
 
 import pytest
-from virtual import BUSY, Answer, World, ended, held, usual
+from virtual import BUSY, Answer, FakeNode, World, ended, held, usual
 
 from tollgate import LeaseLost, NotAdmitted, Query, Reservation, Unavailable
 
@@ -57,6 +57,24 @@ def test_a_lease_that_cannot_be_renewed_is_lost_at_its_end_and_for_good(world: W
     world.node.script = on_renewal(lambda key: world.slowly(stuck_s, held(key, 600)) if stuck_s else BUSY)
     told = lose(world, "could not be renewed", lambda _: world.sleep(200))
     assert [after_s for _, after_s in told] == [30]
+
+
+@pytest.mark.parametrize(("lease_s", "commit_s"), [(10, 2.2), (30, 2.5), (30, 7)])
+def test_a_lease_outlives_a_cell_that_takes_seconds_to_commit(world: World, lease_s: float, commit_s: float) -> None:
+    def slow_down(node: FakeNode) -> None:
+        def renew(key: str) -> Answer:
+            gives_up_s = max(1.8, float(node.last_path.split("timeout_s=")[1]) + 1)
+            return world.slowly(min(commit_s, gives_up_s), held(key, lease_s) if commit_s < gives_up_s else BUSY)
+
+        node.script = lambda op, key: (
+            renew(key) if op == "renew" else held(key, lease_s) if op == "submit" else usual(op, key)
+        )
+
+    for node in world.nodes:
+        slow_down(node)
+    with world.client(nodes=3).reserve(query(lease_s=lease_s)) as reservation:
+        world.sleep(200)
+        assert reservation.may_run
 
 
 def test_a_replaced_query_is_completed_once_the_work_has_moved_and_the_new_one_is_kept(world: World) -> None:

@@ -63,12 +63,12 @@ class Calls:
         return holder
 
     def renew(self, query_id: str, deadline: float) -> Answer:
-        reply = self._about("POST", query_id, "/renew", None, deadline)
+        reply = self.nodes.call("POST", path_of(query_id) + "/renew", None, deadline, about=query_id, patient=True)
         return Answer(record_of(reply, 200, 409), reply.sent_at)
 
     def renew_group(self, name: str, number: int, add: list[str], drop: list[str], deadline: float) -> GroupAnswer:
         path = f"/v1/groups/{quote(name, safe='')}/renew"
-        reply = self.nodes.call("POST", path, {"round": number, "add": add, "drop": drop}, deadline)
+        reply = self.nodes.call("POST", path, {"round": number, "add": add, "drop": drop}, deadline, patient=True)
         body = reply.body
         if reply.status != 200 or body.get("round") != number or not str(body.get("group")).endswith(name):
             raise reply.refusal()

@@ -21,6 +21,8 @@ from .errors import Refused, Unavailable
 # A node is told to answer within the first, if only to say "not yet". So one that misses the second is not running.
 ANSWER_WITHIN_S = 1.0
 SOCKET_TIMEOUT_S = 3.0
+# A cell whose commits take longer than the first would renew no lease, however many tries there were.
+PATIENT_TIMEOUT_S = 12.0
 SHUN_S = 5.0
 # Two nodes that each take this long to fail could pass a call to and fro, while a third is sound.
 STALL_S = 0.5
@@ -123,6 +125,7 @@ class Nodes:
         if not urls:
             raise ValueError("Give the URL of at least one node.")
         self._nodes = [Node(url, credentials) for url in urls]
+        self._last_patient_answer_s = 0.0
         self.settings = {"urls": list(urls), "credentials": credentials.settings()}
 
     def call(
@@ -133,28 +136,39 @@ class Nodes:
         deadline: float,
         about: str | None = None,
         waiting_since: float | None = None,
+        patient: bool = False,
     ) -> Reply:
-        """Retries until a reply says something about the outcome. The deadline is by `_clock.now`."""
+        """Retries until a reply says something about the outcome. The deadline is by `_clock.now`.
+
+        A `patient` call gives a node far more time after a slow answer, or after a 503 that took long.
+        """
         payload = encode(body)
         barred_until = dict.fromkeys(self._nodes, 0.0)
         stalls = dict.fromkeys(self._nodes, 0)
         start, pause_s = _clock.now(), 0.0
+        cell_seems_slow = patient and self._last_patient_answer_s > ANSWER_WITHIN_S
         node = self._choose(barred_until, stalls)
         while True:
             _clock.sleep(start - _clock.now())
             # One silent node must leave time to try another.
             timeout_s = min(SOCKET_TIMEOUT_S, max(0.25, (deadline - _clock.now()) / 2))
             within_s = timeout_s * ANSWER_WITHIN_S / SOCKET_TIMEOUT_S
+            if cell_seems_slow:
+                timeout_s = min(PATIENT_TIMEOUT_S, max(timeout_s, (deadline - _clock.now()) * 2 / 3))
+                within_s = max(within_s, timeout_s - 1.25)  # A node gives up a second after its timeout.
             target = f"{path}{'&' if '?' in path else '?'}timeout_s={within_s:.3f}"
             if waiting_since is not None:
                 target += f"&waited_s={_clock.now() - waiting_since:.3f}"
             reply = node.ask(method, target, payload, timeout_s, about)
-            if not reply.inconclusive:
-                return reply
             now = _clock.now()
+            if not reply.inconclusive:
+                if patient:
+                    self._last_patient_answer_s = now - reply.sent_at
+                return reply
             barred_until[node] = now + (reply.retry_after_s or 0.25)
             if reply.status != 429 and now - reply.sent_at > STALL_S:
                 stalls[node] += 1
+                cell_seems_slow = patient and reply.status == 503
             failed, node = node, self._choose(barred_until, stalls)
             # A 503 speaks for one node. A 429 mostly speaks for the cell, which other nodes would only load further.
             wait_s = random.uniform(pause_s / 2, pause_s) + (reply.retry_after_s if reply.status == 429 else 0)

@@ -55,6 +55,12 @@ final class Call {
 
     private record Ending(@Nullable Actual actual, @Nullable String holder) {}
 
+    /**
+     * A cell whose commits take longer than a renewal's timeout would answer no try at all, however many there were. So one try
+     * at a time may stay open this long, while the retries go on beside it.
+     */
+    static final int PATIENT_RENEWAL_S = 10;
+
     static final List<Pace> PACES = List.of(Pace.values());
 
     Pace pace;
@@ -74,6 +80,9 @@ final class Call {
     long waitingAtUs;
 
     int failures;
+
+    /** Whether a try with {@link #PATIENT_RENEWAL_S} may still be answered. */
+    boolean hasPatientTry;
 
     /** The last that replied or failed to. */
     @Nullable
@@ -119,13 +128,22 @@ final class Call {
 
     /** Likewise. */
     static Call groupRound(String name, GroupRound round) {
-        String path = "/v1/groups/" + name.replace("+", "%2B") + "/renew?timeout_s=" + Pace.RENEWAL.timeoutS;
+        String path = "/v1/groups/" + name.replace("+", "%2B") + "/renew";
         return new Call(Pace.RENEWAL, GroupRenewal.class, name, null, new HttpRequest("POST", path, Json.bytes(round)));
     }
 
     static Call queryOf(String id) {
         String path = path(id) + "/query?timeout_s=" + Pace.QUICK.timeoutS;
         return new Call(Pace.DOCUMENT, Query.class, id, null, HttpRequest.get(path));
+    }
+
+    /** Of the try that leaves next. */
+    int timeoutS() {
+        return isDueAPatientTry() ? PATIENT_RENEWAL_S : pace.timeoutS;
+    }
+
+    boolean isDueAPatientTry() {
+        return pace == Pace.RENEWAL && !hasPatientTry;
     }
 
     /** Whether a 202 is no answer to it. */
@@ -169,11 +187,14 @@ final class Call {
     /** The call as a request of its own. Null for the IDs "." and "..", which a path cannot carry. */
     @Nullable
     HttpRequest alone(long nowUs) {
+        String timeout = "?timeout_s=" + timeoutS();
+        if (document != null && pace == Pace.RENEWAL) {
+            return new HttpRequest(document.method(), document.path() + timeout, document.body());
+        }
         if (operation == null || id.equals(".") || id.equals("..")) {
             return document;
         }
         String path = path(id);
-        String timeout = "?timeout_s=" + pace.timeoutS;
         Query query = operation.query();
         if (query != null) {
             Double waitedS = leavingAt(nowUs).waitedS();

@@ -109,7 +109,8 @@ final class Lane implements Connections.User {
             calls.add(call);
         }
         body.writeBytes(ascii("]}"));
-        return new HttpRequest("POST", "/v1/batch?timeout_s=" + pace.timeoutS, body.toByteArray());
+        int timeoutS = calls.stream().anyMatch(Call::isDueAPatientTry) ? Call.PATIENT_RENEWAL_S : pace.timeoutS;
+        return new HttpRequest("POST", "/v1/batch?timeout_s=" + timeoutS, body.toByteArray());
     }
 
     private static byte[] ascii(String text) {

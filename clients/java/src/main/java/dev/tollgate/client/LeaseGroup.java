@@ -37,7 +37,7 @@ final class LeaseGroup {
         void refused();
     }
 
-    private record Answered(Call call, long atUs, double remainingS) {}
+    private record Answered(Call call, long askedUs, long atUs, double remainingS) {}
 
     private static final class Member {
         final AtomicReference<@Nullable Reservation> hold;
@@ -169,7 +169,7 @@ final class LeaseGroup {
         if (reply.body() instanceof GroupRenewal renewal && renewal.round() == round.round()) {
             open = null;
             lastRound = round.round();
-            renewed(renewal, new Answered(call, loop.micros(), renewal.remainingS()));
+            renewed(renewal, new Answered(call, call.sentUs, loop.micros(), renewal.remainingS()));
         } else if (reply.inconclusive()) {
             // The cluster may have applied it, so only the same round can follow.
             loop.after(LeaseKeeper.LEAST_GAP_US, () -> {
@@ -195,7 +195,7 @@ final class LeaseGroup {
                 toDrop.add(id);
             }
         }
-        long askedUs = answered.call.sentUs;
+        long askedUs = answered.askedUs;
         for (Member member : stated.values()) {
             member.renewedIn = answered;
             Reservation reservation = member.hold.get();
@@ -209,7 +209,7 @@ final class LeaseGroup {
         if (!joining.isEmpty()) {
             sendBy(sentUs + leaseUs / GATHERINGS_PER_LEASE);
         } else if (!stated.isEmpty()) {
-            sendBy(firstEndUs == NEVER ? 0 : LeaseKeeper.dueUs(loop.micros(), firstEndUs));
+            sendBy(firstEndUs == NEVER ? 0 : LeaseKeeper.dueUs(askedUs, loop.micros(), firstEndUs));
         }
     }
 
@@ -289,8 +289,8 @@ final class LeaseGroup {
         String id = member.decision.id();
         if (last != null) {
             QueryRecord held = new QueryRecord(member.decision, new Lease(Lease.State.HELD, last.remainingS));
-            recorder.accept(new Exchange(
-                    Exchange.Op.RENEW, id, null, last.call.node(), last.call.sentUs, last.atUs, 200, held));
+            recorder.accept(
+                    new Exchange(Exchange.Op.RENEW, id, null, last.call.node(), last.askedUs, last.atUs, 200, held));
         }
         Call call = member.sentIn;
         if (call != null) {

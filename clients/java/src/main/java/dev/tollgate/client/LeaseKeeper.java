@@ -37,7 +37,7 @@ final class LeaseKeeper {
             if (query != null) {
                 groups.count(reservation, query);
             }
-            schedule(reservation);
+            schedule(reservation, loop.micros());
         }
     }
 
@@ -50,14 +50,14 @@ final class LeaseKeeper {
         groups.disbandAll();
     }
 
-    /** Two thirds of the promise are left for retries. */
-    static long dueUs(long nowUs, long promisedUntilUs) {
-        return Math.min(nowUs + Math.max(LEAST_GAP_US, (promisedUntilUs - nowUs) / 3), promisedUntilUs);
+    /** Two thirds of the promise are left for retries, counted from when it was asked for: a slow answer foretells another. */
+    static long dueUs(long askedUs, long nowUs, long promisedUntilUs) {
+        return Math.min(Math.max(nowUs + LEAST_GAP_US, askedUs + (promisedUntilUs - askedUs) / 3), promisedUntilUs);
     }
 
-    private void schedule(Reservation reservation) {
+    private void schedule(Reservation reservation, long askedUs) {
         AtomicReference<@Nullable Reservation> hold = reservation.whileKept;
-        alarms.by(dueUs(loop.micros(), reservation.promisedUntilUs()), () -> ifKept(hold, this::renew));
+        alarms.by(dueUs(askedUs, loop.micros(), reservation.promisedUntilUs()), () -> ifKept(hold, this::renew));
     }
 
     private void ifKept(AtomicReference<@Nullable Reservation> hold, Consumer<Reservation> action) {
@@ -115,7 +115,7 @@ final class LeaseKeeper {
             reservation.update(record, askedUs);
         }
         if (reservation.kept()) {
-            schedule(reservation);
+            schedule(reservation, record == null ? loop.micros() : askedUs);
         } else {
             forget(reservation.whileKept);
         }
