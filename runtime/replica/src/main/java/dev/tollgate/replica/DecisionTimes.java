@@ -1,5 +1,6 @@
 package dev.tollgate.replica;
 
+import dev.tollgate.replica.raft.machine.DecisionSums;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLongArray;
 
@@ -37,6 +38,16 @@ public final class DecisionTimes {
         raise(micros, place(band, Phase.SECURING), securingMicros);
         raise(micros, place(band, Phase.WAITING), waitingMicros);
         raise(micros, place(band, Phase.COMMITTING), committingMicros);
+    }
+
+    public DecisionSums totals() {
+        long count = 0;
+        long ownMicros = 0;
+        for (int band = 0; band < BANDS_MICROS.length; band++) {
+            count += decisions.get(band);
+            ownMicros += micros.get(place(band, Phase.PLANNING)) + micros.get(place(band, Phase.COMMITTING));
+        }
+        return new DecisionSums(count, ownMicros);
     }
 
     public long decisions(int band) {

@@ -6,6 +6,7 @@ import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Recipient;
+import dev.tollgate.replica.DecisionTimes;
 import dev.tollgate.replica.HeapShare;
 import dev.tollgate.replica.raft.peers.Duty;
 import dev.tollgate.server.http.Authenticator;
@@ -67,6 +68,7 @@ public final class Node implements AutoCloseable {
     private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
     private Supplier<List<ReplicaView>> replicaViews = List::of;
+    private DecisionTimes decisionTimes = new DecisionTimes();
 
     private Node() {}
 
@@ -89,6 +91,11 @@ public final class Node implements AutoCloseable {
     /** Its cell's replicas and standbys, or none unless this node leads that cell. */
     public List<ReplicaView> replicas() {
         return replicaViews.get();
+    }
+
+    /** How many queries it has decided as a leader. */
+    public long decisions() {
+        return decisionTimes.totals().queries();
     }
 
     /** Completes once the node is closed, or with the cause if it cannot go on. */
@@ -231,6 +238,7 @@ public final class Node implements AutoCloseable {
         LocalReplica replica = replicas.start(config, switchboard);
         stopSteps.push(replica::close);
         replicaViews = replica::replicas;
+        decisionTimes = replica.decisionTimes();
         var unused = replica.stopped().exceptionally(cause -> {
             stopped.completeExceptionally(cause);
             return null;

@@ -13,8 +13,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -59,12 +61,17 @@ final class NodeCommand implements Callable<Integer> {
             return runUntil(relay.failure(), relay::close);
         }
         Policy chosen = Policies.named(policy);
+        AtomicReference<@Nullable Node> started = new AtomicReference<>();
         // On a single core, it would only hold up the start.
         if (!noRehearsal && Runtime.getRuntime().availableProcessors() > 1) {
-            JitWarmup.start(configured, chosen);
+            JitWarmup.start(configured, chosen, () -> {
+                Node serving = started.get();
+                return serving == null ? 0 : serving.decisions();
+            });
         }
         Node node = Node.start(
                 config, DurableReplica.deciding(chosen, config.toAbsolutePath().resolveSibling("")));
+        started.set(node);
         ListedRoles.follow(node::replicas);
         return runUntil(node.stopped(), node::close);
     }

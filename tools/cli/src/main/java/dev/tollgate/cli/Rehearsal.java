@@ -57,6 +57,7 @@ final class Rehearsal implements Watcher {
     private final World world;
     private final Scheduler scheduler;
     private final ReplicaGroup cell;
+    private final Runnable betweenSteps;
     private final List<String> ungrouped = new ArrayList<>();
     private long submitted;
     private int admitted;
@@ -67,19 +68,20 @@ final class Rehearsal implements Watcher {
     /** How the made-up queries fared. */
     record Tally(int admitted, int refused, int groupRenewals, int admittedBySuccessor) {}
 
-    private Rehearsal(Estate estate, Policy policy) {
+    private Rehearsal(Estate estate, Policy policy, Runnable betweenSteps) {
+        this.betweenSteps = betweenSteps;
         world = new World(estate, policy);
         scheduler = world.scheduler();
         world.found(estate.charter(), this);
         cell = world.group(0);
     }
 
-    /** {@code sites} is how many the real estate has. */
-    static Tally play(Policy policy, int sites) {
+    /** {@code sites} is how many the real estate has. {@code betweenSteps} may rest, or end the play by throwing. */
+    static Tally play(Policy policy, int sites, Runnable betweenSteps) {
         Workload usual = Workload.of("blink", 1);
         Workload traffic = sites > MOST_SITES_OF_A_SMALL_ESTATE ? usual.onSites(SITES_OF_A_LARGE_ESTATE) : usual;
         Estate estate = Estate.of(traffic.topology().withTenants(limits()));
-        Rehearsal rehearsal = new Rehearsal(estate, policy);
+        Rehearsal rehearsal = new Rehearsal(estate, policy, betweenSteps);
         rehearsal.scheduler.at(Scheduler.micros(LOSS_AT_S), rehearsal::loseTheLeadersSite);
         traffic.withPerMinute(60 * PER_SECOND * estate.cellCount())
                 .withSeconds(SECONDS)
@@ -150,16 +152,19 @@ final class Rehearsal implements Watcher {
     public void answered(LeaderProcess leader, Request request, Answer answer, long askedAt) {
         groupRenewals += answer instanceof Answer.GroupRenewed ? 1 : 0;
         WarmUp.carry(request, answer);
+        betweenSteps.run();
     }
 
     @Override
     public void received(LeaderProcess leader, Message message) {
         WarmUp.carry(message);
+        betweenSteps.run();
     }
 
     @Override
     public void probed(LeaderProcess leader, Message.Probe probe) {
         WarmUp.carry(probe);
+        betweenSteps.run();
     }
 
     @Override

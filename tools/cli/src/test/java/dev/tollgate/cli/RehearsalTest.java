@@ -11,7 +11,7 @@ class RehearsalTest {
     @ParameterizedTest
     @ValueSource(ints = {3, 300})
     void itAdmitsRefusesAndRenewsAndOutlivesItsFirstLeader(int sites) {
-        Rehearsal.Tally tally = Rehearsal.play(Policies.named(Policies.DEFAULT), sites);
+        Rehearsal.Tally tally = Rehearsal.play(Policies.named(Policies.DEFAULT), sites, () -> {});
 
         assertThat(tally.admitted()).isGreaterThan(1000);
         assertThat(tally.refused()).isGreaterThan(100);
