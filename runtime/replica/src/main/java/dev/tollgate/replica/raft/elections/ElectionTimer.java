@@ -157,10 +157,11 @@ public final class ElectionTimer {
         }
         PeerStatus.Contact own = contact.now();
         long term = log.term();
-        boolean leaderless = (own.leaderGone() || own.silenceMs() > TIMEOUT_MS * contact.patience())
-                && polls.values().stream()
-                        .map(Poll::status)
-                        .noneMatch(one -> one != null && one.leads() && one.term() >= term);
+        boolean leaderless =
+                (own.leaderGone() || own.silenceMs() > TIMEOUT_MS * contact.patience() + contact.allowanceMs())
+                        && polls.values().stream()
+                                .map(Poll::status)
+                                .noneMatch(one -> one != null && one.leads() && one.term() >= term);
         Position last = log.last();
         if (!leaderless
                 || votesUnderWay.get() > 0

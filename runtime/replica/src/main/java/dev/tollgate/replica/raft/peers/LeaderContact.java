@@ -23,9 +23,17 @@ public final class LeaderContact {
     private volatile boolean everLed;
     private final AtomicLong electionTerm = new AtomicLong();
     private final AtomicInteger elections = new AtomicInteger();
+    private final Faltering faltering = new Faltering();
 
     public void heardFrom(String leader) {
-        last = new Sign(leader, System.nanoTime());
+        Sign before = last;
+        Sign sign = new Sign(leader, System.nanoTime());
+        last = sign;
+        if (leader.equals(before.leader)) {
+            faltering.heardAfter(
+                    TimeUnit.NANOSECONDS.toMillis(sign.atNanos - before.atNanos),
+                    TimeUnit.NANOSECONDS.toMillis(sign.atNanos));
+        }
         everLed = true;
         elections.set(0);
     }
@@ -41,6 +49,11 @@ public final class LeaderContact {
     /** How many times the usual time an election is given. It doubles with each that fails, since votes wait for disks. */
     public int patience() {
         return 1 << Math.min(MOST_DOUBLINGS, Math.max(0, elections.get() - 1));
+    }
+
+    /** See {@link Faltering}. It is for a leader only, and not for a candidate. */
+    public long allowanceMs() {
+        return last.leader == null ? 0 : faltering.allowanceMs(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
     }
 
     /** This process has been held up, so the silence so far may be its own. */
