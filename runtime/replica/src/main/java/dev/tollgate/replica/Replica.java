@@ -19,6 +19,7 @@ import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.Cell;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Problem;
@@ -31,6 +32,7 @@ import dev.tollgate.replica.archive.Grace;
 import dev.tollgate.replica.archive.WholeHistory;
 import dev.tollgate.replica.raft.Consensus;
 import dev.tollgate.replica.raft.machine.ConsensusListener;
+import dev.tollgate.replica.raft.machine.DecisionSums;
 import dev.tollgate.replica.raft.machine.Pulse;
 import dev.tollgate.replica.raft.peers.CoreSupply;
 import dev.tollgate.replica.raft.peers.Duty;
@@ -604,6 +606,20 @@ public final class Replica implements AutoCloseable {
         @Override
         public void historyReplaced() {
             onHistoryReplaced.run();
+        }
+
+        @Override
+        public String regionOf(String site) {
+            LedgerView applied = ledger;
+            int index = applied == null ? Estate.NONE : applied.estate().siteIndex(site);
+            return applied == null || index == Estate.NONE
+                    ? site
+                    : applied.estate().site(index).region();
+        }
+
+        @Override
+        public DecisionSums decided() {
+            return decisionTimes.totals();
         }
 
         @Override

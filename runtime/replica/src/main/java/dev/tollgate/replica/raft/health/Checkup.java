@@ -35,7 +35,8 @@ final class Checkup {
             double cores,
             boolean full,
             boolean leads,
-            @Nullable CoreSupply supply) {}
+            @Nullable CoreSupply supply,
+            Traffic traffic) {}
 
     private static final double FAR_SLOWER_TIMES = 4;
 
@@ -58,10 +59,20 @@ final class Checkup {
 
     private static final int MOST_DOUBLINGS = 6;
 
+    /**
+     * A move holds up half a second of queries, and a successor with cold code needs seconds to work off so many. Within one
+     * region, the preferred replica would then answer no sooner.
+     */
+    private static final double HEAVY_PER_SECOND = 500;
+
+    /** One large batch is no heavy traffic. */
+    private static final double WEIGHT_OF_LATEST_RATE = 0.05;
+
     private final Suspicion slow = new Suspicion();
     private final Suspicion starved = new Suspicion();
     private final Starvation starvation = new Starvation();
     private Vitals vitals = new Vitals(0, 0, 0, List.of(), false, null);
+    private double perSecond;
     private long reviewedAtMs;
     private long slowAtMs;
     private long backoffMs;
@@ -94,6 +105,7 @@ final class Checkup {
         starved.weigh(seemsStarved ? ReplicaView.SHORT_OF_CPU : null, nowMs - reviewedAtMs);
         String slowness = slow.verdict() != null ? slow.verdict() : starved.verdict();
         reviewedAtMs = nowMs;
+        perSecond += WEIGHT_OF_LATEST_RATE * (own.traffic.perSecond() - perSecond);
         List<String> ailments = new ArrayList<>();
         if (slowness != null) {
             ailments.add(slowness);
@@ -164,8 +176,9 @@ final class Checkup {
                 .findFirst();
     }
 
-    boolean keepsLeadFrom(Vitals preferred) {
-        return starvation.keepsLeadFrom(preferred);
+    /** Whether handing the lead back to the preferred replica would now cost more than it gains. */
+    boolean keepsLeadFrom(Vitals preferred, boolean inItsRegion) {
+        return (inItsRegion && perSecond >= HEAVY_PER_SECOND) || starvation.keepsLeadFrom(preferred);
     }
 
     /** Call it whenever this replica is found not to lead. */

@@ -19,6 +19,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +84,7 @@ public final class Fitness {
     private long loggedByLastLook;
     private final Sensors sensors;
     private final Runnable writeEntry;
+    private final UnaryOperator<String> regionOfSite;
     private final Checkup checkup = new Checkup(Monotonic.millis());
     private final Map<String, Heard> heard = new ConcurrentHashMap<>();
     private volatile Vitals vitals = checkup.vitals();
@@ -95,7 +97,13 @@ public final class Fitness {
     private long transferredNanos = System.nanoTime() - ANSWER_NANOS;
 
     public Fitness(
-            LocalLog log, StatusPoller poller, Sensors sensors, Supplier<@Nullable Pulse> pulse, Runnable writeEntry) {
+            LocalLog log,
+            StatusPoller poller,
+            Sensors sensors,
+            Supplier<@Nullable Pulse> pulse,
+            Runnable writeEntry,
+            UnaryOperator<String> regionOfSite) {
+        this.regionOfSite = regionOfSite;
         this.pulse = pulse;
         this.log = log;
         this.poller = poller;
@@ -120,7 +128,7 @@ public final class Fitness {
         return pace.isResting() || !vitals.wantsLead();
     }
 
-    /** Whether the preferred replica would be short of cores as the leader. */
+    /** Whether the preferred replica would be short of cores as the leader, or the cell is too busy to move for no gain. */
     public boolean keepsLeadFromPreferred() {
         return keepsLead;
     }
@@ -224,13 +232,16 @@ public final class Fitness {
         checkup.review(reading, others, nowMs);
         if (!checkup.vitals().ailments().equals(vitals.ailments())) {
             LOG.warn(
-                    "This replica's ailments are now {}: {}. The others: {}. See docs/runbook.md.",
+                    "This replica's ailments are now {}: {}, {}. The others: {}. See docs/runbook.md.",
                     checkup.vitals().ailments(),
                     checkup.vitals(),
+                    reading.traffic(),
                     vitalsOfEach(members.others()));
         }
         vitals = checkup.vitals();
-        keepsLead = vitalsOf(members.preferred()).filter(checkup::keepsLeadFrom).isPresent();
+        keepsLead = vitalsOf(members.preferred())
+                .filter(preferred -> checkup.keepsLeadFrom(preferred, members.isInRegionOfPreferred(regionOfSite)))
+                .isPresent();
         boolean hasNews = Checkup.isWorthComparing(reading)
                 || Starvation.isStrained(reading.supply())
                 || !vitals.wantsLead()

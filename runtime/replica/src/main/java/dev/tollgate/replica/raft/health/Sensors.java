@@ -1,5 +1,6 @@
 package dev.tollgate.replica.raft.health;
 
+import dev.tollgate.replica.raft.machine.DecisionSums;
 import dev.tollgate.replica.raft.peers.CoreSupply;
 import dev.tollgate.replica.raft.ratis.LocalLog;
 import dev.tollgate.transport.Monotonic;
@@ -20,6 +21,7 @@ public final class Sensors {
     private final LocalLog log;
     private final File folder;
     private final Supplier<@Nullable Path> leaderThread;
+    private final Supplier<DecisionSums> decided;
     private final CoreMeter meter = new CoreMeter(Path.of("/proc"));
     private final Delays delays = new Delays();
     private volatile boolean full;
@@ -28,8 +30,11 @@ public final class Sensors {
     private long cpuMs = processCpuMs();
     private double cores;
     private @Nullable CoreSupply supply;
+    private DecisionSums decidedBefore = DecisionSums.NOTHING;
+    private Traffic traffic = Traffic.NONE;
 
-    public Sensors(LocalLog log, File folder, Supplier<@Nullable Path> leaderThread) {
+    public Sensors(LocalLog log, File folder, Supplier<@Nullable Path> leaderThread, Supplier<DecisionSums> decided) {
+        this.decided = decided;
         this.log = log;
         this.folder = folder;
         this.leaderThread = leaderThread;
@@ -54,10 +59,14 @@ public final class Sensors {
             long beforeMs = cpuMs;
             cpuMs = processCpuMs();
             cores = (double) (cpuMs - beforeMs) / (nowMs - cpuReadAtMs);
+            DecisionSums decidedNow = decided.get();
+            traffic = Traffic.between(decidedBefore, decidedNow, nowMs - cpuReadAtMs);
+            decidedBefore = decidedNow;
             cpuReadAtMs = nowMs;
             supply = meter.read(nowMs, cpuMs, Runtime.getRuntime().availableProcessors(), leaderThread.get());
         }
-        return new Checkup.Reading((double) delays.syncMs(), delays.takeLateMs(), cores, full, log.leads(), supply);
+        return new Checkup.Reading(
+                (double) delays.syncMs(), delays.takeLateMs(), cores, full, log.leads(), supply, traffic);
     }
 
     /** A full disk needs a quarter more to count as mended, since each checkpoint takes room and gives it back. */

@@ -11,12 +11,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The part of {@link Checkup} that finds a leader whose machine is busy with others' work. Such a leader still gets cores, and
- * keeps up for a while, so it is best replaced before it has a backlog. It is starved if it loses half its time waiting for a
- * core, and another replica can get far more cores. An overloaded leader only does the first. See journal/starved-leaders.md.
+ * The part of {@link Checkup} that finds a leader whose machine is busy with others' work. It is starved if it loses half its
+ * time waiting for a core, its queries suffer for that, and another replica can get far more cores. An overloaded leader has
+ * no such replica. See journal/starved-leaders.md.
  */
 final class Starvation {
     private static final double MOST_LOST_SHARE = 0.5;
+
+    /** A move costs a cell seconds of long waits, so a leader that adds less than this to each is better left where it is. */
+    private static final double BEARABLE_WAIT_MS = 150;
+
+    /** A leader that loses this much may have its backlog in its sockets, where it cannot time it. */
+    private static final double UNBEARABLE_LOST_SHARE = 0.7;
 
     /** Among followers that can get this much of what the best can, the one that is best placed is taken. */
     private static final double NEARLY_THE_BEST = 0.8;
@@ -64,6 +70,7 @@ final class Starvation {
         }
         // The latest reading is noisy, and the smoothed one lags, so each has to agree.
         boolean starved = isStrained(mine)
+                && (own.traffic().ownWaitMs() > BEARABLE_WAIT_MS || mine.leaderLostShare() >= UNBEARABLE_LOST_SHARE)
                 && suppliesOf(others).anyMatch(other -> other.hasFarMoreThan(latest) && other.hasMoreThan(mine));
         strainedAtMs = isStrained(mine) ? nowMs : strainedAtMs;
         if (starved && onTrial && others.stream().anyMatch(one -> one.ailments().contains(ReplicaView.SHORT_OF_CPU))) {

@@ -49,6 +49,15 @@ public interface ConsensusListener {
         return null;
     }
 
+    /** A site that the topology lacks is a region by itself. */
+    default String regionOf(String site) {
+        return site;
+    }
+
+    default DecisionSums decided() {
+        return DecisionSums.NOTHING;
+    }
+
     /** The folder under /proc of the thread that leads, if it has one. */
     default @Nullable Path leaderThread() {
         return null;

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.apache.ratis.protocol.RaftPeer;
 
@@ -80,6 +81,13 @@ public record Members(
     /** The one that should lead. */
     public String preferred() {
         return ranked.get(0);
+    }
+
+    /** The places name regions only in a cell that has standbys, so the caller says in which a site is. */
+    public boolean isInRegionOfPreferred(UnaryOperator<String> regionOfSite) {
+        Place own = places.get(self);
+        Place best = places.get(preferred());
+        return own != null && best != null && regionOfSite.apply(own.site()).equals(regionOfSite.apply(best.site()));
     }
 
     public boolean hasStandbys() {

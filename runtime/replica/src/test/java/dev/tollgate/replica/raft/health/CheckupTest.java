@@ -55,7 +55,8 @@ class CheckupTest {
             if (second == 60) {
                 checkup.follows();
             }
-            checkup.review(new Checkup.Reading(1, 1, 1, true, true, null), followers.values(), second * 1000);
+            checkup.review(
+                    new Checkup.Reading(1, 1, 1, true, true, null, Traffic.NONE), followers.values(), second * 1000);
             String successor = checkup.successor(followers, some -> true).orElse(null);
             if (successor != null) {
                 triesBySecond.put(second, successor);

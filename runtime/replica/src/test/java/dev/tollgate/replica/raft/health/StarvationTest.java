@@ -79,6 +79,40 @@ class StarvationTest {
 
     @ParameterizedTest
     @MethodSource("cells")
+    void aLeaderThatWaitsForItsCoreAndYetAnswersQuicklyStays(VirtualCell cell) {
+        cell.leadersNeed = 1.8;
+        cell.leader.stolenShare = 0.5;
+        cell.pass(300);
+        assertThat(cell.handovers).isZero();
+        cell.leadersNeed = 2.5;
+        cell.pass(5);
+        assertThat(cell.handovers).isOne();
+    }
+
+    @ParameterizedTest
+    @MethodSource("cells")
+    void withinARegionTheLeadIsHandedBackOnlyOnceHeavyTrafficHasEnded(VirtualCell cell) {
+        cell.decisionsPerSecond = 4000;
+        cell.leader = cell.machines.get(1);
+        cell.pass(600);
+        assertThat(cell.handbacks).isZero();
+        cell.decisionsPerSecond = 200;
+        cell.pass(30);
+        assertThat(cell.handbacks).isOne();
+    }
+
+    @ParameterizedTest
+    @MethodSource("cells")
+    void aLeaderInAnotherRegionHandsBackInAnyTraffic(VirtualCell cell) {
+        cell.decisionsPerSecond = 4000;
+        cell.inOneRegion = false;
+        cell.leader = cell.machines.get(1);
+        cell.pass(20);
+        assertThat(cell.handbacks).isOne();
+    }
+
+    @ParameterizedTest
+    @MethodSource("cells")
     void shortSpellsDoNotMoveIt(VirtualCell cell) {
         for (int spell = 0; spell < 30; spell++) {
             cell.leader.stolenShare = 0.7;

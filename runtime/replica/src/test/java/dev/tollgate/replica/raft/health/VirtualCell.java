@@ -27,6 +27,8 @@ final class VirtualCell {
     double leadersNeed;
 
     boolean idle;
+    double decisionsPerSecond = 50;
+    boolean inOneRegion = true;
 
     private final SplittableRandom random;
     private final SplittableRandom hostsRandom;
@@ -65,7 +67,7 @@ final class VirtualCell {
         Machine preferred = machines.get(0);
         if (leader.equals(preferred)
                 || !preferred.checkup.vitals().wantsLead()
-                || leader.checkup.keepsLeadFrom(preferred.told)) {
+                || leader.checkup.keepsLeadFrom(preferred.told, inOneRegion)) {
             probationSinceMs = nowMs;
         } else if (nowMs - probationSinceMs >= RaftTuning.DEFAULT.probation().toMillis()) {
             leader = preferred;
@@ -145,10 +147,23 @@ final class VirtualCell {
                     place, used, used + (1 - load) * machineCores * (1 - stolen), stolen, Math.min(1, lost));
         }
 
+        /** A queue's wait, which grows without bound as the cores run out. */
+        private Traffic traffic(CoreSupply supply) {
+            double spareShare = (supply.obtainable() - supply.used()) / (machineCores * (1 - supply.stolenShare()));
+            return equals(leader) ? new Traffic(decisionsPerSecond, 15 / Math.max(0.01, spareShare)) : Traffic.NONE;
+        }
+
         private void look() {
+            CoreSupply supply = supply();
             checkup.review(
                     new Checkup.Reading(
-                            (double) delays.syncMs(), delays.takeLateMs(), cores, full, equals(leader), supply()),
+                            (double) delays.syncMs(),
+                            delays.takeLateMs(),
+                            cores,
+                            full,
+                            equals(leader),
+                            supply,
+                            traffic(supply)),
                     others().values(),
                     nowMs);
             if (!equals(leader)) {
