@@ -2,6 +2,7 @@ package dev.tollgate.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.replica.raft.machine.DecisionSums;
 import dev.tollgate.replica.raft.ratis.RaftTuning;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -109,7 +110,8 @@ class SlowVotesTest {
         Constructor<?> neverSampled = sensors.getType().getDeclaredConstructors()[0];
         neverSampled.setAccessible(true);
         Supplier<Path> noThread = () -> null;
-        sensors.set(fitness, neverSampled.newInstance(Internals.read(fitness, "log"), null, noThread));
+        Supplier<DecisionSums> nothing = () -> DecisionSums.NOTHING;
+        sensors.set(fitness, neverSampled.newInstance(Internals.read(fitness, "log"), null, noThread, nothing));
     }
 
     private static void slowDownSyncs(Replica replica) throws Exception {
