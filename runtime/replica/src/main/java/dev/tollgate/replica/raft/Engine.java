@@ -35,9 +35,8 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.Future;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.conf.RaftProperties;
@@ -82,8 +81,7 @@ final class Engine implements Closeable {
 
     private final ConsensusListener listener;
     private final Seal seal;
-    private final ScheduledThreadPoolExecutor watcher =
-            new ScheduledThreadPoolExecutor(1, Threads.named("raft-watcher"));
+    private final ExecutorService watcher = Executors.newCachedThreadPool(Threads.named("raft-watcher"));
     private final LogKeeper logKeeper;
     private final StandIn standIn;
     private final RaftServer server;
@@ -166,8 +164,7 @@ final class Engine implements Closeable {
                 participant.sensors::watchSpace,
                 this::tendFiles,
                 this::renewSeal);
-        // Each has a thread, since a hung disk holds up some.
-        watcher.setCorePoolSize(chores.size());
+        // Each has a thread, since a hung disk holds up some. A scheduled pool would wake several threads for each step.
         chores.forEach(chore -> watcher.execute(() -> repeat(chore)));
     }
 
@@ -195,7 +192,12 @@ final class Engine implements Closeable {
 
     private void repeat(Chore chore) {
         try {
-            Future<?> unused = watcher.schedule(() -> repeat(chore), chore.step(), TimeUnit.MILLISECONDS);
+            while (!closed) {
+                long pauseMs = chore.step();
+                Thread.sleep(closed ? 0 : pauseMs);
+            }
+        } catch (InterruptedException closing) {
+            Thread.currentThread().interrupt();
         } catch (IOException | RuntimeException | Error fault) {
             if (!closed) {
                 listener.failed(fault);
