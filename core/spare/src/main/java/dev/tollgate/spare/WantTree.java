@@ -2,23 +2,35 @@ package dev.tollgate.spare;
 
 import dev.tollgate.model.TenantTree;
 import dev.tollgate.model.Weight;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What tenants want of one resource, and their idle guarantees, as running sums over the tenant tree. A leader asks for one
- * tenant's part in every plan, and cannot divide among thousands each time. Here a change or a question takes logarithmic
- * time, and gives what {@link FairPart#byWeight} or {@link IdleGuarantees#lend} would.
+ * What tenants want of one resource, and their idle guarantees, as running sums over the tenant tree. Nobody can divide
+ * among thousands of tenants for each query. Here a change, or a question about one tenant, takes logarithmic time.
+ *
+ * <p>Guaranteed cores that nobody has reserved are lent first to their own tenant's queries, then to its siblings', and then
+ * to those under each further ancestor. What none of them wants is spare like any other. Loans and spare are both divided
+ * as by {@link FairPart#byWeight}.
  */
 public final class WantTree {
+    /** Hears one tenant's share of a division. */
+    interface Parts {
+        void accept(String tenant, double lent, double byWeight);
+    }
+
     private static final class Node {
-        final Map<Weight, Node> children = new HashMap<>();
-        /** The children that lack something, by how much for their weight. */
+        final Weight step;
+        final Map<Weight, Node> byStep;
+        final List<Node> children;
+        /** The children that lack something: how much, and their weights, in order of the one over the other. */
         final SumTree<Node> lacking = new SumTree<>();
 
         SumTree.@Nullable Entry<Node> entry;
+        int placeAmongSiblings;
         long ownIdle;
 
         // Of this node and all below it.
@@ -27,12 +39,41 @@ public final class WantTree {
 
         /** The idle guarantees of its children that nobody below them wants. */
         long passedUp;
+
+        /** In the last division, before it was cut to the spare. */
+        double lent;
+
+        Node(Weight step) {
+            this.step = step;
+            byStep = step.group() ? new HashMap<>() : Map.of();
+            children = step.group() ? new ArrayList<>() : List.of();
+        }
+
+        Node child(Weight next) {
+            return byStep.getOrDefault(next, ABSENT);
+        }
+
+        Node adopt(Weight next) {
+            Node child = new Node(next);
+            child.placeAmongSiblings = children.size();
+            children.add(child);
+            return child;
+        }
+
+        void drop(Node child) {
+            byStep.remove(child.step);
+            Node last = children.remove(children.size() - 1);
+            if (last != child) {
+                last.placeAmongSiblings = child.placeAmongSiblings;
+                children.set(last.placeAmongSiblings, last);
+            }
+        }
     }
 
-    private static final Node ABSENT = new Node();
+    private static final Node ABSENT = new Node(new Weight("", true, 1));
 
     private final TenantTree tree;
-    private final Node root = new Node();
+    private final Node root = new Node(ABSENT.step);
 
     public WantTree(TenantTree tree) {
         this.tree = tree;
@@ -60,13 +101,13 @@ public final class WantTree {
         }
     }
 
-    /** The tenant's weighted part of the supply, if it wanted all of it. There must be no idle guarantees. */
+    /** The tenant's weighted part of the supply, if it wanted all of it. Others want only what their guarantees leave. */
     public double partOf(String tenant, long supply) {
         double part = (double) supply;
         Node parent = root;
         for (Weight step : tree.weightsOf(tenant)) {
-            Node node = parent.children.getOrDefault(step, ABSENT);
-            part = parent.lacking.partOfGreedy(part, step.weight(), node.entry);
+            Node node = parent.child(step);
+            part = step.weight() * level(parent.lacking, part, step.weight(), node.entry);
             parent = node;
         }
         return part;
@@ -79,20 +120,119 @@ public final class WantTree {
         }
         List<Weight> path = tree.weightsOf(tenant);
         long more = spare - find(path).wanted;
-        Node top = root.children.getOrDefault(path.get(0), ABSENT);
+        Node top = root.child(path.get(0));
         double lent = 0;
         Node parent = top;
         for (Weight step : path.subList(1, path.size())) {
-            Node node = parent.children.getOrDefault(step, ABSENT);
+            Node node = parent.child(step);
             double supply = lent + (double) (parent.ownIdle + parent.passedUp + morePassedUp(node, more));
             lent = Math.min(
                     (double) Math.max(0, node.wanted + more - node.idle),
-                    parent.lacking.partOfGreedy(supply, step.weight(), node.entry));
+                    step.weight() * level(parent.lacking, supply, step.weight(), node.entry));
             parent = node;
         }
         lent = Math.min((double) spare, lent + (double) parent.ownIdle);
-        long lentToAll = root.idle - root.passedUp - morePassedUp(top, more);
-        return lentToAll > spare ? lent * (double) spare / (double) lentToAll : lent;
+        return lent * cutTo(spare, lentToAll() - morePassedUp(top, more));
+    }
+
+    /** What is left of that much spare once the idle guarantees are lent. */
+    long beyondLoans(long spare) {
+        return Math.max(0, spare - lentToAll());
+    }
+
+    /** Tells of every tenant that wants something, in linear time. If no tenant sets a weight, only loans are divided. */
+    void divide(long spare, Parts parts) {
+        root.children.forEach(top -> lend(top, 0));
+        divide(root, tree.hasWeights() ? (double) beyondLoans(spare) : 0, cutTo(spare, lentToAll()), parts);
+    }
+
+    private long lentToAll() {
+        return root.idle - root.passedUp;
+    }
+
+    /** Rigid work or unhealthy servers can leave less spare than is idle. */
+    private static double cutTo(long spare, long lent) {
+        return lent > spare ? (double) spare / (double) lent : 1;
+    }
+
+    private static void lend(Node node, double fromAbove) {
+        node.lent = Math.min((double) node.wanted, fromAbove + (double) node.idle);
+        if (!node.children.isEmpty()) {
+            double level = level(node.lacking, fromAbove + (double) (node.ownIdle + node.passedUp), 0, null);
+            for (Node child : node.children) {
+                lend(child, child.entry == null ? 0 : Math.min(child.entry.first, level * child.step.weight()));
+            }
+        }
+    }
+
+    private static void divide(Node node, double supply, double cut, Parts parts) {
+        if (!node.step.group()) {
+            if (node.wanted > 0) {
+                parts.accept(node.step.tenant(), node.lent * cut, supply);
+            }
+            return;
+        }
+        double level = supply == 0 ? 0 : levelAfterLoans(node.children, supply, cut);
+        for (Node child : node.children) {
+            divide(child, Math.min(unlent(child, cut), level * child.step.weight()), cut, parts);
+        }
+    }
+
+    /** Each pass raises the level by what the satisfied leave. That settles in a few passes, and needs no sorting. */
+    private static double levelAfterLoans(List<Node> siblings, double supply, double cut) {
+        double level = 0;
+        while (true) {
+            double left = supply;
+            double weightLeft = 0;
+            for (Node node : siblings) {
+                if (unlent(node, cut) <= level * node.step.weight()) {
+                    left -= unlent(node, cut);
+                } else {
+                    weightLeft += node.step.weight();
+                }
+            }
+            if (weightLeft == 0 || left / weightLeft <= level) {
+                return level;
+            }
+            level = left / weightLeft;
+        }
+    }
+
+    private static double unlent(Node node, double cut) {
+        return Math.max(0, (double) node.wanted - node.lent * cut);
+    }
+
+    /**
+     * What each unit of weight gets of the supply, among the siblings that get less than they lack.
+     *
+     * @param greedyWeight that of one more sibling, which wants all that it can get
+     * @param replaced a sibling to leave out
+     */
+    private static double level(
+            SumTree<Node> siblings, double supply, double greedyWeight, SumTree.@Nullable Entry<Node> replaced) {
+        double satisfied = 0;
+        double weightUnsatisfied = 0;
+        boolean replacedIsSatisfied = false;
+        for (SumTree.Entry<Node> at = siblings.root(); at != null; ) {
+            double upToHere = satisfied + SumTree.firstSum(at.left) + at.first;
+            double weightAfter = weightUnsatisfied + SumTree.secondSum(at.right);
+            boolean pastReplaced = replaced != null && !at.isBefore(replaced);
+            double leftOut = replaced == null ? 0 : pastReplaced ? replaced.first : at.key * replaced.second;
+            if (upToHere + at.key * (weightAfter + greedyWeight) - leftOut <= supply) {
+                satisfied = upToHere;
+                replacedIsSatisfied = pastReplaced;
+                at = at.right;
+            } else {
+                weightUnsatisfied = weightAfter + at.second;
+                at = at.left;
+            }
+        }
+        if (replaced != null) {
+            satisfied -= replacedIsSatisfied ? replaced.first : 0;
+            weightUnsatisfied -= replacedIsSatisfied ? 0 : replaced.second;
+        }
+        double weight = greedyWeight + Math.max(0, weightUnsatisfied);
+        return weight == 0 ? Double.POSITIVE_INFINITY : Math.max(0, supply - satisfied) / weight;
     }
 
     private static long morePassedUp(Node node, long moreWanted) {
@@ -102,17 +242,16 @@ public final class WantTree {
     private Node find(List<Weight> path) {
         Node node = root;
         for (Weight step : path) {
-            node = node.children.getOrDefault(step, ABSENT);
+            node = node.child(step);
         }
         return node;
     }
 
     private void add(List<Weight> path, long wanted, long idle) {
-        root.wanted += wanted;
         root.idle += idle;
         Node parent = root;
         for (Weight step : path) {
-            Node node = parent.children.computeIfAbsent(step, absent -> new Node());
+            Node node = parent.byStep.computeIfAbsent(step, parent::adopt);
             parent.passedUp += morePassedUp(node, wanted - idle);
             node.wanted += wanted;
             node.idle += idle;
@@ -122,7 +261,7 @@ public final class WantTree {
             double lacks = (double) (node.wanted - node.idle);
             node.entry = lacks > 0 ? parent.lacking.add(node, lacks / step.weight(), lacks, step.weight()) : null;
             if (node.wanted == 0 && node.idle == 0) {
-                parent.children.remove(step);
+                parent.drop(node);
             }
             parent = node;
         }

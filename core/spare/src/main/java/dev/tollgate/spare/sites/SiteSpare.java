@@ -1,5 +1,6 @@
 package dev.tollgate.spare.sites;
 
+import static dev.tollgate.spare.sites.SpareTimes.LONGEST_QUEUED;
 import static dev.tollgate.spare.sites.SpareTimes.LONG_AGO;
 import static dev.tollgate.spare.sites.SpareTimes.OFFER_LIFE;
 import static dev.tollgate.spare.sites.SpareTimes.ROUND;
@@ -93,11 +94,17 @@ public final class SiteSpare {
 
     /** The reply to send back, or null if this agent does not serve or has nothing to say. */
     public @Nullable Offers hear(Claims claims, long now) {
+        return hear(claims, now, now);
+    }
+
+    /** Claims that have waited too long are left out, so that an agent that falls behind answers some in time, not all too late. */
+    public @Nullable Offers hear(Claims claims, long arrivedAt, long now) {
         duty.wake(now);
         claims.ended().forEach(id -> shares.drop(id, now));
         boolean serves = serves(now);
         List<Offer> offers = new ArrayList<>();
-        List<Claim> byRank = new ArrayList<>(claims.claims());
+        List<Claim> byRank =
+                new ArrayList<>((now - arrivedAt > LONGEST_QUEUED ? claims.ofRunningRigidWork() : claims).claims());
         byRank.sort(comparingDouble(Claim::rank));
         for (Claim claim : byRank) {
             Offer offer = shares.offer(claim, serves ? claim.needs().getOrDefault(site, 0L) : 0, now);
@@ -121,6 +128,7 @@ public final class SiteSpare {
         duty.wake(now);
         healthyMillicores = healthy;
         shares.dropHeardBefore(now - OFFER_LIFE);
+        shares.tick();
         review(now);
         if (now < nextHeartbeatAt || reservations.isEmpty()) {
             return null;

@@ -20,6 +20,9 @@ public final class SpareTimes {
     /** Between a node's claims at a site, and at most between an agent's heartbeats. */
     static final long ROUND = 250_000;
 
+    /** A claim that has waited so long at an agent has a newer one behind it. */
+    static final long LONGEST_QUEUED = 2 * ROUND;
+
     /** How long a first call waits for the sites. It ends before the holder's next call. */
     static final long FIRST_ANSWER = 400_000;
 

@@ -6,6 +6,7 @@ import dev.tollgate.spare.sites.CellReservations;
 import dev.tollgate.spare.sites.Deposits;
 import dev.tollgate.spare.sites.SiteSpare;
 import dev.tollgate.spare.sites.SpareMessage;
+import dev.tollgate.transport.Monotonic;
 import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.worker.SiteHealth;
 import java.util.List;
@@ -14,6 +15,8 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /** Shares out the spare of an agent's site. Any thread may call it. */
@@ -80,13 +83,25 @@ public final class AgentSpare {
                 }
             });
         } else if (message instanceof SpareMessage.Claims claims) {
-            thread.offer(1 + claims.claims().size(), now -> {
-                SpareMessage.Offers offers = site.hear(claims, now);
-                if (offers != null) {
-                    back.accept(offers);
-                }
-            });
+            queue(claims, back);
         }
+    }
+
+    /** Rigid work that has no answer is stopped for good, where other work only slows. So it never waits behind the rest. */
+    private void queue(SpareMessage.Claims claims, Consumer<SpareMessage> back) {
+        long arrivedAt = Monotonic.micros();
+        Function<SpareMessage.Claims, LongConsumer> answering = some -> now -> {
+            SpareMessage.Offers offers = site.hear(some, arrivedAt, now);
+            if (offers != null) {
+                back.accept(offers);
+            }
+        };
+        SpareMessage.Claims first = claims.ofRunningRigidWork();
+        if (!first.claims().isEmpty()) {
+            thread.offerFirst(first.claims().size(), answering.apply(first));
+        }
+        SpareMessage.Claims rest = first.claims().isEmpty() ? claims : claims.withoutRunningRigidWork();
+        thread.offer(1 + rest.claims().size(), answering.apply(rest));
     }
 
     /** Hands all that it has granted to the node's notes. */

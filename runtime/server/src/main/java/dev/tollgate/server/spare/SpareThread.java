@@ -3,6 +3,8 @@ package dev.tollgate.server.spare;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.spare.sites.SpareTimes;
 import dev.tollgate.transport.Monotonic;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
@@ -21,6 +23,8 @@ public final class SpareThread implements AutoCloseable {
 
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Threads.named("spare"));
     private final Semaphore places = new Semaphore(MOST_QUEUED);
+    private final Queue<LongConsumer> urgent = new ConcurrentLinkedQueue<>();
+    private final Semaphore urgentPlaces = new Semaphore(MOST_QUEUED);
 
     /** False if it was dropped. {@code size} is how many queries it concerns. */
     boolean offer(int size, LongConsumer task) {
@@ -33,10 +37,22 @@ public final class SpareThread implements AutoCloseable {
         });
     }
 
+    /** Like {@link #offer}, but it goes before all other tasks, and they cannot take its place in the queue. */
+    boolean offerFirst(int size, LongConsumer task) {
+        if (!urgentPlaces.tryAcquire(size)) {
+            return false;
+        }
+        urgent.add(now -> {
+            urgentPlaces.release(size);
+            task.accept(now);
+        });
+        return run(now -> {});
+    }
+
     /** For what is rare, or bounded by its sender. False only once the node is stopping. */
     boolean run(LongConsumer task) {
         try {
-            thread.execute(() -> runNow(task));
+            thread.execute(() -> runAfterUrgent(task));
             return true;
         } catch (RejectedExecutionException stopping) {
             return false;
@@ -44,12 +60,21 @@ public final class SpareThread implements AutoCloseable {
     }
 
     void everyTick(LongConsumer task) {
-        var unused = thread.scheduleWithFixedDelay(() -> runNow(task), 0, SpareTimes.TICK, TimeUnit.MICROSECONDS);
+        var unused =
+                thread.scheduleWithFixedDelay(() -> runAfterUrgent(task), 0, SpareTimes.TICK, TimeUnit.MICROSECONDS);
     }
 
     @Override
     public void close() {
         thread.shutdown();
+    }
+
+    private void runAfterUrgent(LongConsumer task) {
+        // Only those that wait now, or a stream of them would shut out the ticks and the reservations.
+        for (int waiting = urgent.size(); waiting > 0; waiting--) {
+            runNow(urgent.remove());
+        }
+        runNow(task);
     }
 
     private static void runNow(LongConsumer task) {

@@ -11,11 +11,8 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/**
- * Who has first call on guaranteed cores that nobody has reserved: their own tenant's queries, then its siblings', and then those
- * under each further ancestor. What none of them wants is spare like any other.
- */
-public final class IdleGuarantees {
+/** The plain way to lend idle guarantees, one owner at a time. {@link WantTree} must give the same. */
+final class IdleGuarantees {
     private IdleGuarantees() {}
 
     /**
@@ -23,8 +20,7 @@ public final class IdleGuarantees {
      *
      * @param spare the most to lend in all. Rigid work or unhealthy servers can leave less than is idle.
      */
-    public static Map<String, Double> lend(
-            Map<String, Long> idle, Map<String, Double> wants, long spare, TenantTree tree) {
+    static Map<String, Double> lend(Map<String, Long> idle, Map<String, Double> wants, long spare, TenantTree tree) {
         Map<String, List<String>> claimantsUnder = new HashMap<>();
         for (String claimant : wants.keySet()) {
             for (TenantLimit level : tree.of(claimant).levels()) {
