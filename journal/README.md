@@ -34,6 +34,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Nested tenants, and limits on runs](nested-tenants.md)
 - [Putting a tenant under a quota](joining-a-quota.md)
 - [Sharing by weight](weights.md)
+- [Shares as running sums](running-shares.md)
 - [Choosing copies](copies.md)
 - [Memory, GPUs and other named resources](named-resources.md)
 - [The solver](solver.md)
