@@ -110,10 +110,11 @@ public final class Load {
             do {
                 pause(Math.min(WATCH_US, dueUs - ClientClock.micros()));
             } while (ClientClock.micros() < dueUs && !stopped);
+            traffic.replaceWhatIsDue();
             if (traffic.undecided() >= (line.atS() < options.warmUpS ? options.warmUpWindow : options.window)) {
                 tally.skipped(dueUs);
             } else if (!stopped) {
-                traffic.submit(line, dueUs);
+                traffic.submit(options.mix == null ? line : options.mix.mixed(line), dueUs);
             }
         }
 
