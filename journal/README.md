@@ -78,6 +78,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Replicas that are slow or nearly full, but not dead](sick-nodes.md)
 - [A leader on a starved machine](starved-leaders.md)
 - [Cold code](cold-code.md)
+- [Renewals in an overload](renewals-in-overload.md)
 - [Storing decisions for ever](storage.md)
 - [A packed log, and the history in segments](segments.md)
 - [Applying the log, and what the collector copies](applying.md)

@@ -70,6 +70,19 @@ At 100,000 a second every query was decided, where 0.17% had got no decision bef
 - Stolen time cannot be made on one machine, so only the model and made-up counters test that part.
 - The older rule is near its own limit: with other random noise, 4 of the 10 seeds of its test with equally slow replicas moved the lead.
 
+## Moving only when staying is worse
+
+At 300 sites, [the three worst cells](where-the-time-goes.md) were those whose lead moved. A move cost each about 2 s of p99, and neither rule asked what staying would cost.
+
+| move | before | now |
+| --- | --- | --- |
+| off a starved machine | The thread loses half its time. | That, and its queries spend over 150 ms in planning and committing, where 15 to 40 ms is usual. From a loss of 70% on, the loss alone is enough, since the backlog may be in the sockets. |
+| back to the preferred replica | After 15 to 30 s, in any traffic. | Within a region, only after 15 s under 500 decisions a second. From another region as before, since every query then gains a long round trip. |
+
+The 150 ms is what the p99 target of 500 ms leaves beside the probes. The starved leader of `faults starved-leader` showed 287 ms at its verdict, which now logs that figure.
+`StarvationTest` holds both rules in the model. **Neither has been tried on real machines,** and whether the two starved cells of that run would now stay is not known.
+A cell that is always busy keeps a leader that is not the preferred one. One whose majority is 150 ms away goes by the earlier rule.
+
 ## Choosing the successor
 
 The successor is the first of the cell's `replica_sites` that can get at least 80% of what the best can. If it is starved within 10 s too, it keeps the lead for five minutes.
