@@ -140,6 +140,9 @@ public enum Capability {
     /** A relay claims its site's allowance in the ledger before the first byte, and its margin is billed. */
     CLAIMED_ALLOWANCES(FeatureLevel.FIVE),
 
+    /** A hub's probes cross all of a site's links at once, and each far end answers for all that reached it. */
+    PROBE_FANS(FeatureLevel.SIX),
+
     /** A relay that counts money is told its links' prices, and pays at first only for each link's share and margin. */
     PRICED_ALLOWANCES(FeatureLevel.SIX),
 

@@ -1,5 +1,7 @@
 package dev.tollgate.admission.liveness;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.ClockReading;
@@ -38,7 +40,12 @@ public final class Hub {
     }
 
     /** A leader's probe, and how the hub's own site was when that came. */
-    private record Asker(Message.Probe probe, List<Message.Stop> stops, Message.Visit here) {}
+    private record Asker(Message.Probe probe, List<Message.Stop> stops, boolean isUrgent, Message.Visit here) {
+        /** A leader that does not wait for others is spared the way back through the hub too. */
+        Message.@Nullable Reader reader() {
+            return isUrgent && !Boolean.getBoolean("nodirect") ? new Message.Reader(probe.replyTo(), probe.epoch(), probe.nonce()) : null;
+        }
+    }
 
     private record Link(String from, String to) {}
 
@@ -49,6 +56,7 @@ public final class Hub {
         final Map<String, Message.Visit> visits = new HashMap<>();
         final Set<Link> crossed = new HashSet<>();
         long beginsBy = Timeline.NEVER;
+        boolean mayFan;
 
         boolean covers(Asker asker) {
             for (Message.Stop stop : asker.stops) {
@@ -70,6 +78,7 @@ public final class Hub {
     private final Wires wires;
     private final Supplier<ClockReading> clock;
     private final Agent agent;
+    private final Gatherer gatherer;
     private final Map<Long, Round> out = new HashMap<>();
 
     /** It stands for the epoch in this hub's probes, so that no echo from before a restart counts. */
@@ -85,11 +94,14 @@ public final class Hub {
         this.clock = clock;
         run = clock.get().clock();
         agent = new Agent(site, wires, clock);
+        gatherer = new Gatherer(wires);
     }
 
     public void receive(Message message, long healthyMillicores, @Nullable LiveWorkers workers) {
         if (message instanceof Message.Probe probe && probe.survey() != null) {
             take(probe, probe.survey(), new Message.Visit(site, healthyMillicores, clock.get(), workers));
+        } else if (message instanceof Message.Probe probe && probe.spokes() != null) {
+            gatherer.receive(probe, probe.spokes(), new Message.Visit(site, healthyMillicores, clock.get(), workers));
         } else if (message instanceof Message.Echo echo) {
             hear(echo);
         } else {
@@ -99,7 +111,8 @@ public final class Hub {
 
     private void take(Message.Probe probe, Message.Survey survey, Message.Visit here) {
         Round round = next;
-        round.askers.add(new Asker(probe, survey.stops(), here));
+        round.askers.add(new Asker(probe, survey.stops(), survey.patience() <= 0, here));
+        round.mayFan |= Boolean.TRUE.equals(survey.mayFan());
         long beginsBy = clock.get().micros() + survey.patience();
         if (survey.patience() <= 0 || round.askers.size() >= MOST_SURVEYS) {
             begin(round);
@@ -118,9 +131,15 @@ public final class Hub {
         long number = ++rounds;
         out.remove(number - MOST_ROUNDS);
         out.put(number, round);
+        wires.after(ROUND_PATIENCE, () -> round.askers.forEach(asker -> answer(asker, round)));
+        if (round.mayFan) {
+            Fans fans = new Fans();
+            round.askers.forEach(asker -> asker.stops.forEach(stop -> fans.add(stop, asker.reader())));
+            fans.send(node, run, number, wires::sendToSite);
+            return;
+        }
         Trails trails = new Trails();
         round.askers.forEach(asker -> asker.stops.forEach(trails::add));
-        wires.after(ROUND_PATIENCE, () -> round.askers.forEach(asker -> answer(asker, round)));
         for (List<Message.Stop> trail : trails.from(site)) {
             wires.sendToSite(trail.get(0).site(), Message.Probe.along(node, run, number, trail));
         }
@@ -138,6 +157,10 @@ public final class Hub {
                 round.crossed.add(new Link(last, visit.site()));
             }
             last = visit.site();
+        }
+        for (Message.Finding finding : requireNonNullElse(echo.findings(), List.<Message.Finding>of())) {
+            round.visits.put(finding.visit().site(), finding.visit());
+            round.crossed.add(new Link(finding.visit().site(), echo.to()));
         }
         for (Iterator<Asker> askers = round.askers.iterator(); askers.hasNext(); ) {
             Asker asker = askers.next();

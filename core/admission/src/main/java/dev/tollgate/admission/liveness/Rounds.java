@@ -35,12 +35,12 @@ final class Rounds {
     private static final long LANES_LAST = Timeline.SECOND;
 
     /** Most queries stay in their own cell, so its leader sets the pace of its hub's rounds. */
-    private static final long OWN_HUB_PAUSE = 16 * Timeline.MILLISECOND;
+    private static final long OWN_HUB_PAUSE = Long.getLong("own", 16) * Timeline.MILLISECOND;
 
     /** Long enough to catch the round that the hub's own leader begins. */
     private static final long PATIENCE = OWN_HUB_PAUSE + 5 * Timeline.MILLISECOND;
 
-    private static final long OTHER_HUB_PAUSE = 24 * Timeline.MILLISECOND;
+    private static final long OTHER_HUB_PAUSE = Long.getLong("other", 24) * Timeline.MILLISECOND;
     private static final long FARTHEST_PAUSE = 12 * Timeline.MILLISECOND;
     private static final long REST_PAUSE = 44 * Timeline.MILLISECOND;
 
@@ -72,6 +72,7 @@ final class Rounds {
     /** By how much recent echoes were slower than the fastest from the same place. */
     private long queueing;
 
+    private long lastSurvey = Timeline.LONG_AGO;
     private boolean hasHubs;
     private long crowdedUntil = Timeline.LONG_AGO;
 
@@ -148,6 +149,11 @@ final class Rounds {
         queueing += (Math.min(2 * SLOWEST_PACE, delay) - queueing) / 32;
     }
 
+    /** The stamp of the latest survey. */
+    long lastSurvey() {
+        return lastSurvey;
+    }
+
     long nextAt() {
         return nextAt;
     }
@@ -202,9 +208,11 @@ final class Rounds {
         });
         hub.sentByHub(nonce, time.now());
         boolean isOwn = hub.state.owned;
+        Boolean mayFan = states.estate().has(Capability.PROBE_FANS) && !Boolean.getBoolean("nofan") ? true : null;
+        lastSurvey = nonce;
         outbox.sendToSite(
                 nameOf(hub.from),
-                Message.Probe.of(node, epoch, nonce, new Message.Survey(stops, isOwn ? 0 : PATIENCE)));
+                Message.Probe.of(node, epoch, nonce, new Message.Survey(stops, isOwn ? 0 : PATIENCE, mayFan)));
         pause(lane, unlessEchoesQueue(isOwn ? OWN_HUB_PAUSE : OTHER_HUB_PAUSE));
     }
 

@@ -88,7 +88,7 @@ final class Watch {
         provenNonce = nonce;
         fastestEcho = Math.min(fastestEcho, now - nonce);
         silentSince = nonce >= straightNonce ? Timeline.NEVER : now;
-        unansweredSince = nonce == sentNonce ? Timeline.NEVER : now;
+        unansweredSince = nonce >= sentNonce ? Timeline.NEVER : now;
     }
 
     /** Even a late proof shows that the hub can reach it. */

@@ -52,8 +52,8 @@ final class PlanningLoad {
     }
 
     /** Beginning a round has taken the leader so long. */
-    void began(long took) {
-        nextRound = time.now() + Math.min(LONGEST_PAUSE, PAUSE_PER_BEGINNING * took);
+    void began(long took, long beat) {
+        nextRound = time.now() + Math.max(beat, Math.min(LONGEST_PAUSE, PAUSE_PER_BEGINNING * took));
     }
 
     /** Until then new queries gather, unless they are a crowd already. */
