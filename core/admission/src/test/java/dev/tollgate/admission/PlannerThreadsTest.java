@@ -154,7 +154,7 @@ class PlannerThreadsTest {
         cell.runUntil(1);
         assertThat(cell.leader.beat()).isZero();
         cell.runUntil(2.9);
-        assertThat(cell.leader.beat()).isEqualTo(4 * Timeline.MILLISECOND);
+        assertThat(cell.leader.beat()).isEqualTo(2 * Timeline.MILLISECOND);
         cell.runUntil(5);
         assertThat(cell.leader.beat()).isZero();
         assertThat(cell.results.values())

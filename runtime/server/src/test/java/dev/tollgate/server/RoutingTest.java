@@ -237,6 +237,23 @@ class RoutingTest {
     }
 
     @Test
+    void theEndsOfAHubsFansAnswerTheLeaderThatBeganTheRound() throws Exception {
+        nodes.start(second, "iad-1");
+        assertThat(provesLink(1)).isTrue();
+        List<Message.Stop> stops =
+                List.of(new Message.Stop("fra", List.of("iad"), null), new Message.Stop("iad", List.of("fra"), null));
+        second.network.sendToSite("fra", Message.Probe.of("second", 1, 2, new Message.Survey(stops, 0, true)));
+
+        Message.Echo echo;
+        do {
+            echo = (Message.Echo) nextBesidesStandbyEchoes(Duration.ofSeconds(20));
+        } while (echo.nonce() != 2 || !echo.to().equals("iad"));
+        assertThat(echo.findings())
+                .extracting(found -> found.visit().site() + found.reached())
+                .containsExactly("fra[iad]");
+    }
+
+    @Test
     void anEarlyProbesTicketComesBackFromTheSiteAndOverItsLink() throws Exception {
         nodes.start(second, "iad-1");
         assertThat(provesLink(1)).isTrue();

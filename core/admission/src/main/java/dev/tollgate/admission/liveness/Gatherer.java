@@ -13,7 +13,7 @@ import java.util.Map;
  */
 final class Gatherer {
     /** A neighbour may be slow or dead, and the other links should not wait for it. */
-    private static final long PATIENCE = Long.getLong("gather", 4) * Timeline.MILLISECOND;
+    private static final long PATIENCE = 3 * Timeline.MILLISECOND;
 
     private static final int MOST_ROUNDS = 64;
 

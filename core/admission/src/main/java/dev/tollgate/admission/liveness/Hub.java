@@ -43,7 +43,7 @@ public final class Hub {
     private record Asker(Message.Probe probe, List<Message.Stop> stops, boolean isUrgent, Message.Visit here) {
         /** A leader that does not wait for others is spared the way back through the hub too. */
         Message.@Nullable Reader reader() {
-            return isUrgent && !Boolean.getBoolean("nodirect") ? new Message.Reader(probe.replyTo(), probe.epoch(), probe.nonce()) : null;
+            return isUrgent ? new Message.Reader(probe.replyTo(), probe.epoch(), probe.nonce()) : null;
         }
     }
 
@@ -159,8 +159,9 @@ public final class Hub {
             last = visit.site();
         }
         for (Message.Finding finding : requireNonNullElse(echo.findings(), List.<Message.Finding>of())) {
-            round.visits.put(finding.visit().site(), finding.visit());
-            round.crossed.add(new Link(finding.visit().site(), echo.to()));
+            String from = finding.visit().site();
+            round.visits.put(from, finding.visit());
+            finding.reached().forEach(to -> round.crossed.add(new Link(from, to)));
         }
         for (Iterator<Asker> askers = round.askers.iterator(); askers.hasNext(); ) {
             Asker asker = askers.next();

@@ -35,12 +35,12 @@ final class Rounds {
     private static final long LANES_LAST = Timeline.SECOND;
 
     /** Most queries stay in their own cell, so its leader sets the pace of its hub's rounds. */
-    private static final long OWN_HUB_PAUSE = Long.getLong("own", 16) * Timeline.MILLISECOND;
+    private static final long OWN_HUB_PAUSE = 16 * Timeline.MILLISECOND;
 
     /** Long enough to catch the round that the hub's own leader begins. */
     private static final long PATIENCE = OWN_HUB_PAUSE + 5 * Timeline.MILLISECOND;
 
-    private static final long OTHER_HUB_PAUSE = Long.getLong("other", 24) * Timeline.MILLISECOND;
+    private static final long OTHER_HUB_PAUSE = 24 * Timeline.MILLISECOND;
     private static final long FARTHEST_PAUSE = 12 * Timeline.MILLISECOND;
     private static final long REST_PAUSE = 44 * Timeline.MILLISECOND;
 
@@ -208,12 +208,14 @@ final class Rounds {
         });
         hub.sentByHub(nonce, time.now());
         boolean isOwn = hub.state.owned;
-        Boolean mayFan = states.estate().has(Capability.PROBE_FANS) && !Boolean.getBoolean("nofan") ? true : null;
+        Boolean mayFan = states.estate().has(Capability.PROBE_FANS) ? true : null;
         lastSurvey = nonce;
         outbox.sendToSite(
                 nameOf(hub.from),
                 Message.Probe.of(node, epoch, nonce, new Message.Survey(stops, isOwn ? 0 : PATIENCE, mayFan)));
-        pause(lane, unlessEchoesQueue(isOwn ? OWN_HUB_PAUSE : OTHER_HUB_PAUSE));
+        // Few probes go straight while there are hubs, mostly to stalled agents, so they say little of the own cell's
+        // queues.
+        pause(lane, isOwn ? OWN_HUB_PAUSE : unlessEchoesQueue(OTHER_HUB_PAUSE));
     }
 
     private long unlessEchoesQueue(long pause) {

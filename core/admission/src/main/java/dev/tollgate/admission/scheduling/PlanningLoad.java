@@ -51,7 +51,7 @@ final class PlanningLoad {
         return usual == 0 ? Drafts.PLANNERS : 1 + (int) (queries * usual / Math.max(LEAST_WORK, 2 * beat / 3));
     }
 
-    /** Beginning a round has taken the leader so long. */
+    /** Beginning a round has taken the leader so long. The next is at least a beat later. */
     void began(long took, long beat) {
         nextRound = time.now() + Math.max(beat, Math.min(LONGEST_PAUSE, PAUSE_PER_BEGINNING * took));
     }

@@ -195,7 +195,9 @@ public final class PlanningTurns {
         if (drafts.begin(due, fewest, threads, before + (handsOver ? 2 * round : turn))) {
             drafting = due;
             recoveriesWhenDrafted = waitingRoom.recoveries();
-            load.began(handsOver ? context.outbox().stopwatch() - before : 0, handsOver ? context.beat().length() : 0);
+            load.began(
+                    handsOver ? context.outbox().stopwatch() - before : 0,
+                    handsOver ? context.beat().length() : 0);
         } else {
             planArrivals(due, progressed, turnEnds);
         }

@@ -1,9 +1,9 @@
 package dev.tollgate.admission.state;
 
 /**
- * The least time from one turn of a leader to the next. Each turn, commit and waking of a thread has a fixed cost, so a
- * busy leader lets its inputs gather. It may do so for a small part of the round trip that its queries must wait for anyway,
- * and so never on a LAN.
+ * A busy leader's pace. Each turn, commit and waking of a planner has a fixed cost, so it lets its inputs gather: it takes
+ * two turns in a beat, wakes its planners once, and commits every second beat. A beat is a small part of the round trip that
+ * its queries must wait for anyway, so there is none on a LAN.
  */
 public final class Beat {
     static final long LONGEST = 4 * Timeline.MILLISECOND;
@@ -38,6 +38,11 @@ public final class Beat {
     /** What {@link #length} last said. */
     public long last() {
         return length;
+    }
+
+    /** A query waits for a turn four times, and a turn costs far less than a commit or a round of planning. */
+    public long betweenTurns() {
+        return length() / 2;
     }
 
     /** 0 if the leader should take each input at once. */

@@ -25,7 +25,6 @@ public final class Proposals {
 
     private static final long MAX_GATHER_TIME = 20 * Timeline.MILLISECOND;
 
-    static final long GATE = Long.getLong("gate", 6);
     public static final int MAX_UNAPPLIED = 20_000;
 
     /** Told what became of one entry. */
@@ -137,7 +136,7 @@ public final class Proposals {
                 ? time.now()
                 : lastSentAt + Math.min(MAX_GATHER_TIME, GATHER_TIME * (lastSeq - lastAppliedSeq));
         // Every second beat, wherever in its turn the last batch left.
-        return Math.max(forTheLog, lastSentAt + GATE * beat.length() / 4);
+        return Math.max(forTheLog, lastSentAt + 7 * beat.length() / 4);
     }
 
     public void flushIfDue(long wallMs) {

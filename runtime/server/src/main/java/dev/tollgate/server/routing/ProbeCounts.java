@@ -17,7 +17,8 @@ public final class ProbeCounts {
     private final Map<Way, Long> counts = new EnumMap<>(Way.class);
 
     synchronized void add(Message.Probe probe) {
-        Way way = probe.survey() != null ? Way.HUB : probe.onward() != null ? Way.TOUR : Way.STRAIGHT;
+        boolean goesOn = probe.onward() != null || probe.spokes() != null;
+        Way way = probe.survey() != null ? Way.HUB : goesOn ? Way.TOUR : Way.STRAIGHT;
         counts.merge(probe.ticket() != null ? Way.EARLY : way, 1L, Long::sum);
     }
 

@@ -87,7 +87,8 @@ final class StandInNetwork {
 
     private void deliver(Message message, int to, long reachesHostAt) {
         long arrivesAt = world.runsAt(to, reachesHostAt);
-        if (message instanceof Message.Echo || (message instanceof Message.Probe probe && (probe.survey() != null || probe.spokes() != null))) {
+        if (message instanceof Message.Echo
+                || (message instanceof Message.Probe probe && (probe.survey() != null || probe.spokes() != null))) {
             StandInCell host = cells.get(estate.cellOfSite(to));
             host.agenda.post(cell.agenda, arrivesAt, () -> host.network.receive(message, to, host.agenda.now));
         } else {

@@ -43,6 +43,7 @@ class ProbeHubsTest {
     private boolean isNoted;
     private int surveys;
     private int crossings;
+    private int spokes;
     private int queries;
 
     @Test
@@ -60,6 +61,16 @@ class ProbeHubsTest {
         traffic(0.5, 1);
         assertThat(waits).hasSize(50 * CELLS);
         assertThat(surveys).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureLevel.FIVE, FeatureLevel.SIX})
+    void roundsFanOutOnlyOnceEveryAgentCanGatherThem(int level) {
+        found(1, level);
+        traffic(0.5, 1);
+        assertThat(waits).hasSize(50 * CELLS);
+        assertThat(surveys).isPositive();
+        assertThat(spokes > 0).isEqualTo(level == FeatureLevel.SIX);
     }
 
     @Test
@@ -170,6 +181,7 @@ class ProbeHubsTest {
             @Override
             public void tourCrossed(int from, int to, Message.Probe probe) {
                 crossings += from < RING && to == (from + 1) % RING ? 1 : 0;
+                spokes += probe.spokes() == null ? 0 : 1;
             }
 
             @Override
