@@ -76,7 +76,7 @@ public final class Packer {
     }
 
     /** Exact too. People write numbers such as 1.437, which take all of a double's bytes, and two as digits. */
-    void decimal(double value) {
+    public void decimal(double value) {
         long bits = Double.doubleToLongBits(value);
         long digits = Math.round(value * 1e6);
         if (value >= 0 && value <= LARGEST_DECIMAL && Double.doubleToLongBits(digits / 1e6) == bits) {
@@ -94,7 +94,7 @@ public final class Packer {
         }
     }
 
-    void text(String value) {
+    public void text(String value) {
         if (!shortAscii(value)) {
             blob(value.getBytes(StandardCharsets.UTF_8));
         }

@@ -93,7 +93,7 @@ public final class Unpacker {
         return Double.longBitsToDouble(Long.reverseBytes(count()));
     }
 
-    double decimal() {
+    public double decimal() {
         long packed = count();
         if (packed != Packer.NOT_DECIMAL) {
             return (packed >>> Packer.PLACES_BITS) / POWERS_OF_TEN[(int) (packed & Packer.NOT_DECIMAL)];
@@ -129,7 +129,7 @@ public final class Unpacker {
         return pool == null ? name() : pooledText();
     }
 
-    String text() {
+    public String text() {
         int length = size();
         at += length;
         return new String(bytes, at - length, length, StandardCharsets.UTF_8);

@@ -1,9 +1,10 @@
 package dev.tollgate.ledger.usage;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tollgate.model.Chronology;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The totals behind one row, since the history began. A report is the difference of two. Its public fields are stored. */
@@ -14,7 +15,7 @@ public final class Account {
             @Nullable String tenant,
             @Nullable String place,
             @Nullable String label) {
-        static Key of(Grouping by, @Nullable String tenant, @Nullable String place) {
+        public static Key of(Grouping by, @Nullable String tenant, @Nullable String place) {
             return new Key(new Breakdown(by, null), tenant, place, null);
         }
     }
@@ -23,8 +24,8 @@ public final class Account {
     public record Given(long count, double sum) {
         static final Given NONE = new Given(0, 0);
 
-        Given plus(@Nullable Double more, double unit) {
-            return more == null ? this : new Given(count + 1, sum + more / unit);
+        Given plus(double more, double unit) {
+            return Double.isNaN(more) ? this : new Given(count + 1, sum + more / unit);
         }
 
         @Nullable
@@ -32,6 +33,8 @@ public final class Account {
             return count == earlier.count ? null : sum - earlier.sum;
         }
     }
+
+    private static final long[] NOTHING_HELD = {};
 
     public long admitted;
     public Map<String, Long> reasons = Map.of();
@@ -50,18 +53,20 @@ public final class Account {
     public long heldMillicores;
     public long heldSinceMs;
 
-    /** The held millicores by {@link Chronology#leaseMs}, since each lease outlasts its own part of an outage. */
-    public Map<Long, Long> heldByLease = Map.of();
+    /**
+     * Pairs of a {@link Chronology#leaseMs} and the millicores that are held with it, shortest lease first. Each lease
+     * outlasts its own part of an outage.
+     */
+    public long[] heldByLease = NOTHING_HELD;
 
     /** By name, what is held of each named resource. It is counted as cores are, so that {@link #coreHours} are its hours. */
-    @JsonInclude(JsonInclude.Include.NON_EMPTY)
     public Map<String, Account> resources = Map.of();
 
-    /** In the account for a label's further values: how many values have one of their own. */
-    public int valuesOpened;
+    boolean booked;
 
-    boolean hasDecisions() {
-        return admitted > 0 || !reasons.isEmpty();
+    /** Whether a posting has changed it since its sheet was restored. */
+    public boolean isBooked() {
+        return booked;
     }
 
     void admit() {
@@ -75,10 +80,28 @@ public final class Account {
 
     void hold(long moreMillicores, long leaseMs, long nowMs, Chronology chronology) {
         coreHours += unbookedCoreHours(nowMs, chronology);
-        heldByLease = heldByLease instanceof TreeMap ? heldByLease : new TreeMap<>(heldByLease);
-        heldByLease.merge(leaseMs, moreMillicores, (held, more) -> held + more == 0 ? null : held + more);
+        addToLease(leaseMs, moreMillicores);
         heldMillicores += moreMillicores;
         heldSinceMs = nowMs;
+    }
+
+    private void addToLease(long leaseMs, long moreMillicores) {
+        long[] held = heldByLease;
+        int at = 0;
+        while (at < held.length && held[at] < leaseMs) {
+            at += 2;
+        }
+        if (at == held.length || held[at] != leaseMs) {
+            heldByLease = Arrays.copyOf(held, held.length + 2);
+            System.arraycopy(held, at, heldByLease, at + 2, held.length - at);
+            heldByLease[at] = leaseMs;
+            heldByLease[at + 1] = moreMillicores;
+        } else if (held[at + 1] + moreMillicores != 0) {
+            held[at + 1] += moreMillicores;
+        } else {
+            heldByLease = held.length == 2 ? NOTHING_HELD : Arrays.copyOf(held, held.length - 2);
+            System.arraycopy(held, at + 2, heldByLease, at, held.length - at - 2);
+        }
     }
 
     Account resource(String name) {
@@ -99,7 +122,7 @@ public final class Account {
         measuredGb = measuredGb.plus((double) bytes, 1e9);
     }
 
-    void report(@Nullable Double coreS, @Nullable Double gbMoved) {
+    void report(double coreS, double gbMoved) {
         reportedCoreHours = reportedCoreHours.plus(coreS, 3600);
         reportedGb = reportedGb.plus(gbMoved, 1);
     }
@@ -143,12 +166,12 @@ public final class Account {
     }
 
     private double unbookedCoreHours(long nowMs, Chronology chronology) {
-        if (chronology.lapsedMs(heldSinceMs, nowMs, 0) == 0) {
+        if (chronology.outages().isEmpty() || chronology.lapsedMs(heldSinceMs, nowMs, 0) == 0) {
             return (double) heldMillicores * (nowMs - heldSinceMs) / 3.6e9;
         }
-        return heldByLease.entrySet().stream()
-                .mapToDouble(held -> held.getValue()
-                        * ((nowMs - heldSinceMs - chronology.lapsedMs(heldSinceMs, nowMs, held.getKey())) / 3.6e9))
+        return IntStream.iterate(0, at -> at < heldByLease.length, at -> at + 2)
+                .mapToDouble(at -> heldByLease[at + 1]
+                        * ((nowMs - heldSinceMs - chronology.lapsedMs(heldSinceMs, nowMs, heldByLease[at])) / 3.6e9))
                 .sum();
     }
 }

@@ -19,7 +19,6 @@ import dev.tollgate.model.Site;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import java.time.Instant;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -105,35 +104,25 @@ class MeterTest {
 
     @Test
     void aLabelThatIsNewForEachQueryStopsOpeningAccountsAndLosesNoUsage() {
-        Map<String, Event.Admit> admitted = new HashMap<>();
-        Meter first = new Meter(
-                Meter.Mark.START, (Event.Amend) HISTORY.get(0), key -> new Account(), admitted::get, Chronology.NONE);
-        int queries = Accounts.MOST_VALUES + 500;
+        Tally tally = new Tally((Event.Amend) HISTORY.get(0), id -> null);
+        int queries = Sheet.MOST_VALUES + 500;
         for (int i = 0; i < queries; i++) {
-            Event admit = admit("q" + i, "red", 1, 1);
-            admitted.put("q" + i, (Event.Admit) admit);
-            first.add(admit);
+            tally.add(admit("q" + i, "red", 1, 1));
         }
-        Meter second = new Meter(
-                first.mark(),
-                (Event.Amend) HISTORY.get(0),
-                key -> first.accounts().getOrDefault(key, new Account()),
-                admitted::get,
-                Chronology.NONE);
-        second.add(admit("other", "blue", 2, 1));
+        tally.add(admit("other", "blue", 2, 1));
         for (int i = 0; i < queries; i++) {
-            second.add(new Event.Release(0, hour(2), "q" + i, Lease.State.COMPLETED, null));
+            tally.add(new Event.Release(0, hour(2), "q" + i, Lease.State.COMPLETED, null));
         }
+        Map<Account.Key, Account> accounts = tally.accounts();
         Breakdown byJob = Breakdown.named("label:job");
-        assertThat(second.accounts().keySet())
+        assertThat(accounts.keySet())
                 .filteredOn(key -> key.by().equals(byJob) && "red".equals(key.tenant()))
-                .hasSize(Accounts.MOST_VALUES + 1)
-                .allSatisfy(key ->
-                        assertThat(second.accounts().get(key).heldMillicores).isZero());
-        Account further = second.accounts().get(new Account.Key(byJob, "red", null, null));
+                .hasSize(Sheet.MOST_VALUES + 1)
+                .allSatisfy(key -> assertThat(accounts.get(key).heldMillicores).isZero());
+        Account further = accounts.get(new Account.Key(byJob, "red", null, null));
         assertThat(further.admitted).isEqualTo(500);
         assertThat(further.coreHours).isEqualTo(2000);
-        assertThat(second.accounts().get(new Account.Key(byJob, "blue", null, "other")).admitted)
+        assertThat(accounts.get(new Account.Key(byJob, "blue", null, "other")).admitted)
                 .isOne();
     }
 
@@ -153,8 +142,7 @@ class MeterTest {
 
     @Test
     void aRelaysClaimAddsMoneyAndNoPlannedGigabytes() {
-        Meter meter = new Meter(
-                Meter.Mark.START, null, key -> new Account(), id -> (Event.Admit) HISTORY.get(1), Chronology.NONE);
+        Tally meter = new Tally(null, id -> (Event.Admit) HISTORY.get(1));
         HISTORY.subList(0, 2).forEach(meter::add);
         Account.Key red = Account.Key.of(Grouping.TENANT, "red", null);
         UsageRow before =
@@ -170,12 +158,7 @@ class MeterTest {
 
     @Test
     void spareCountsForItsTenantAndSiteEvenAfterTheRelease() {
-        Meter meter = new Meter(
-                Meter.Mark.START,
-                null,
-                key -> new Account(),
-                id -> id.equals("q1") ? (Event.Admit) HISTORY.get(1) : null,
-                Chronology.NONE);
+        Tally meter = new Tally(null, id -> id.equals("q1") ? (Event.Admit) HISTORY.get(1) : null);
         HISTORY.subList(0, 4).forEach(meter::add);
         meter.add(new Event.Spare(5, hour(3), "q1", "c", 5400));
         meter.add(new Event.Spare(6, hour(3), "unknown", "c", 5400));
@@ -194,8 +177,7 @@ class MeterTest {
         HISTORY.subList(0, 2).forEach(history::append);
         history.append(new Event.Release(3, hour(2), "q1", Lease.State.COMPLETED, null));
         history.append(new Event.Report(4, hour(2), "q1", new Actual(900.0, 7200.0, Map.of("a>b", 7_500_000_000L))));
-        Meter meter = new Meter(
-                Meter.Mark.START, null, key -> new Account(), id -> (Event.Admit) HISTORY.get(1), Chronology.NONE);
+        Tally meter = new Tally(null, id -> (Event.Admit) HISTORY.get(1));
         history.events().forEach(meter::add);
 
         Account.Key red = Account.Key.of(Grouping.TENANT, "red", null);
@@ -208,7 +190,7 @@ class MeterTest {
     @Test
     void aReplacementAddsOnlyWhatWasNotPaidAlready() {
         Event.Admit first = (Event.Admit) HISTORY.get(1);
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null, Chronology.NONE);
+        Tally meter = new Tally(null, id -> null);
         meter.add(HISTORY.get(0));
         meter.add(first);
         meter.add(new Event.Admit(3, hour(2), "q2", query("q2", "red"), first.decision(), 4.5, null, null));
@@ -229,7 +211,7 @@ class MeterTest {
                 .placement()
                 .withReserved(new Placement.Reserved(Map.of(), Map.of(), Map.of("c", Map.of("gpus", 3.0))));
         Decision.Blocker blocker = new Decision.Blocker("c/gpus", 2, 1);
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null, Chronology.NONE);
+        Tally meter = new Tally(null, id -> null);
         meter.add(HISTORY.get(0));
         meter.add(new Event.Admit(2, hour(1), "q1", plain.query(), new Decision.Admission("q1", placement, 0, 1)));
         meter.add(new Event.Reject(
@@ -262,7 +244,7 @@ class MeterTest {
         Topology sites = topology(1);
         Topology limited =
                 new Topology(sites.sites(), sites.links(), List.of(new TenantLimit("eng>data", 5.0, null, null)));
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null, Chronology.NONE);
+        Tally meter = new Tally(null, id -> null);
         meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(limited)));
         meter.add(HISTORY.get(1));
         meter.add(new Event.Release(
@@ -288,7 +270,7 @@ class MeterTest {
                 .build()
                 .withReplaces("small");
         var first = new Event.Admit(2, hour(1), "small", small, new Decision.Admission("small", placement, 0, 1));
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> first, Chronology.NONE);
+        Tally meter = new Tally(null, id -> first);
         meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(mixed)));
         meter.add(first);
         meter.add(new Event.Admit(
@@ -321,7 +303,7 @@ class MeterTest {
                 small,
                 new Decision.Admission("small", new Placement(parts, reserved, 1100 * usdPerGb), 0, 1));
         var grown = new Decision.Admission("large", new Placement(parts, reserved, 2000 * usdPerGb), 0, 1);
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> first, Chronology.NONE);
+        Tally meter = new Tally(null, id -> first);
         meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(star)));
         meter.add(first);
         meter.add(new Event.Admit(3, hour(1), "large", large, grown, 1100 * usdPerGb, null, null));
@@ -351,7 +333,7 @@ class MeterTest {
                             query,
                             new Decision.Admission(id, placement, 0, 1)));
         }
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), line::get, Chronology.NONE);
+        Tally meter = new Tally(null, line::get);
         meter.add(new Event.Amend(1, hour(0), ClusterConfig.found(topology(0))));
         line.values().forEach(meter::add);
 
@@ -362,7 +344,7 @@ class MeterTest {
     @Test
     void roomThatIsKeptAfterAReleaseCountsUntilItIsGivenUp() {
         Event.Admit admit = (Event.Admit) HISTORY.get(1);
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> admit, Chronology.NONE);
+        Tally meter = new Tally(null, id -> admit);
         List.of(
                         HISTORY.get(0),
                         admit,
@@ -396,7 +378,7 @@ class MeterTest {
     }
 
     private static Map<Account.Key, Account> accountsAt(int hour) {
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null, Chronology.NONE);
+        Tally meter = new Tally(null, id -> null);
         HISTORY.stream().filter(event -> event.time().isBefore(hour(hour))).forEach(meter::add);
         return meter.accounts();
     }

@@ -7,7 +7,10 @@ import static org.assertj.core.api.Assertions.within;
 import dev.tollgate.ledger.usage.Account;
 import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.ledger.usage.Holding;
 import dev.tollgate.ledger.usage.Meter;
+import dev.tollgate.ledger.usage.Posting;
+import dev.tollgate.ledger.usage.Sheet;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
 import dev.tollgate.model.Actual;
@@ -370,8 +373,6 @@ class UsageIndexTest {
     private void check(UsageIndex index, int from, int to, int limit) {
         Map<Account.Key, Account> earlier = accountsAt(from);
         List<UsageRow> expected = accountsAt(to).entrySet().stream()
-                .filter(each -> "team"
-                        .equals(Objects.requireNonNullElse(each.getKey().by().labelKey(), "team")))
                 .map(each -> each.getValue()
                         .since(
                                 earlier.getOrDefault(each.getKey(), new Account()),
@@ -394,11 +395,29 @@ class UsageIndexTest {
 
     /** In one stretch, with no blocks. */
     private Map<Account.Key, Account> accountsAt(int seconds) {
-        Meter meter = new Meter(Meter.Mark.START, null, key -> new Account(), id -> null, Chronology.NONE);
-        history.stream()
+        Meter meter = new Meter(Meter.Mark.START, null, Holding.Cache.NONE, admissions(history)::get, Chronology.NONE);
+        List<Posting> postings = history.stream()
                 .takeWhile(event -> event.seq() == 1 || event.time().isBefore(at(seconds)))
-                .forEach(meter::add);
-        return meter.accounts();
+                .map(meter::add)
+                .filter(Objects::nonNull)
+                .toList();
+        Map<Account.Key, Account> accounts = new HashMap<>();
+        for (Grouping grouping : Grouping.values()) {
+            Breakdown by = new Breakdown(grouping, grouping.isByLabel() ? "team" : null);
+            Map<String, Sheet> sheets = new HashMap<>();
+            for (Posting posting : postings) {
+                Posting.Label label = posting.labels().get(0);
+                if (!grouping.isByLabel() || label.key().equals("team")) {
+                    String tenant = grouping == Grouping.SITE || grouping == Grouping.LINK ? null : posting.tenant();
+                    sheets.computeIfAbsent(tenant, first -> new Sheet(grouping))
+                            .book(posting, grouping.isByLabel() ? label.value() : null, Chronology.NONE);
+                }
+            }
+            sheets.forEach((tenant, sheet) -> sheet.lines()
+                    .forEach(line -> line.accounts.forEach((place, account) ->
+                            accounts.put(new Account.Key(by, tenant, place, line.value), account))));
+        }
+        return accounts;
     }
 
     private static double coreHoursFrom1000To2000(Instant start, Instant end) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.ledger.Entry;
-import dev.tollgate.ledger.usage.Account;
 import dev.tollgate.ledger.usage.Grouping;
+import dev.tollgate.ledger.usage.Holding;
 import dev.tollgate.ledger.usage.Meter;
+import dev.tollgate.ledger.usage.Posting;
+import dev.tollgate.ledger.usage.Sheet;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.Event;
 import dev.tollgate.replay.world.ReplicaGroup;
@@ -17,7 +19,9 @@ import dev.tollgate.simulation.invariants.ReportedDatesAreTrue;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -200,11 +204,19 @@ class ReportedTimeTest {
         Chronology chronology = cell.books().dates().chronology();
         Event.Amend topology =
                 new Event.Amend(1, Instant.EPOCH, regions.estate().charter());
-        Meter meter = new Meter(Meter.Mark.START, topology, key -> new Account(), id -> null, chronology);
-        events.forEach(event -> meter.add(chronology.correct(event)));
-        return meter.accounts().entrySet().stream()
-                .filter(account -> account.getKey().by().grouping() == Grouping.TENANT)
-                .mapToDouble(account -> account.getValue().coreHours)
-                .sum();
+        Map<String, Event.Admit> admissions = new HashMap<>();
+        Meter meter = new Meter(Meter.Mark.START, topology, Holding.Cache.NONE, admissions::get, chronology);
+        Sheet ofAllTenants = new Sheet(Grouping.TENANT);
+        for (Event logged : events) {
+            Event event = chronology.correct(logged);
+            if (event instanceof Event.Admit admit) {
+                admissions.put(admit.id(), admit);
+            }
+            Posting posting = meter.add(event);
+            if (posting != null) {
+                ofAllTenants.book(posting, null, chronology);
+            }
+        }
+        return ofAllTenants.account(null, null).coreHours;
     }
 }
