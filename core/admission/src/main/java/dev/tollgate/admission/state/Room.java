@@ -31,6 +31,11 @@ public interface Room extends AvailableCapacity {
 
     SpareDemand spareDemand();
 
+    /** This room without what a plan supposes. */
+    default Room live() {
+        return this;
+    }
+
     default Estate estate() {
         return ledger().estate();
     }
@@ -54,9 +59,8 @@ public interface Room extends AvailableCapacity {
         Map<String, Long> idle = new TreeMap<>();
         for (ResourceState pool : poolsOf(get(resource))) {
             String name = pool.resource().name();
-            long amount = pool.capacity() - pool.used() + pool.held();
-            if (amount > 0 && !Guarantees.isShared(name)) {
-                idle.put(Guarantees.tenantOf(name), amount);
+            if (pool.idle() > 0 && !Guarantees.isShared(name)) {
+                idle.put(Guarantees.tenantOf(name), pool.idle());
             }
         }
         return idle;
@@ -85,6 +89,11 @@ public interface Room extends AvailableCapacity {
     /** As if just those resources answered. */
     default Room reaching(Predicate<ResourceState> answers) {
         return Overlay.reaching(this, answers);
+    }
+
+    /** As if no more of those resources could be borrowed or recalled. */
+    default Room withoutLoansOf(Predicate<ResourceState> stuck) {
+        return Overlay.lazy(this, state -> stuck.test(state) ? state.copyWithSilentOwner() : state);
     }
 
     /** As if nothing ran, and of sites and links only those amounts were free. */

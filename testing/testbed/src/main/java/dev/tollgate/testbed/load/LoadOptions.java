@@ -1,5 +1,6 @@
 package dev.tollgate.testbed.load;
 
+import dev.tollgate.analysis.workload.Mix;
 import dev.tollgate.audit.Outage;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.deploy.Target;
@@ -27,6 +28,9 @@ public final class LoadOptions {
 
     @Nullable
     Instant startAt;
+
+    @Nullable
+    Mix mix;
 
     Runner runner = Runner.waiting(0);
     Supplier<List<Outage>> outages = List::of;
@@ -81,6 +85,12 @@ public final class LoadOptions {
     public LoadOptions window(int duringWarmUp, int afterwards) {
         warmUpWindow = duringWarmUp;
         window = afterwards;
+        return this;
+    }
+
+    /** Each query is mixed as it is sent, and some are replaced while they run. Null leaves the trace as it is. */
+    public LoadOptions mix(@Nullable Mix value) {
+        mix = value;
         return this;
     }
 

@@ -1,10 +1,13 @@
 package dev.tollgate.testbed.load;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.audit.Audit;
 import dev.tollgate.client.ClientClock;
 import dev.tollgate.client.Reservation;
 import dev.tollgate.client.TollgateException;
 import dev.tollgate.model.Actual;
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Holder;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.TraceLine;
@@ -19,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The queries of a load, each from its submission to its end. */
 final class Traffic {
@@ -36,10 +40,13 @@ final class Traffic {
     /** Undecided too. They may wait for as long as their deadlines allow, which is no reason to go on. */
     private final AtomicInteger withDeadlines = new AtomicInteger();
 
-    private final Map<Reservation, CompletableFuture<Optional<Actual>>> running = new ConcurrentHashMap<>();
+    private final Map<String, CompletableFuture<Optional<Actual>>> running = new ConcurrentHashMap<>();
     private final Queue<Abandoned> abandoned = new ConcurrentLinkedQueue<>();
     /** Calls that have been made, and whose answers have not been dealt with. */
     private final AtomicInteger open = new AtomicInteger();
+
+    /** Null unless the load is mixed. */
+    private final @Nullable Replacements replacements;
 
     private volatile boolean ending;
 
@@ -47,6 +54,7 @@ final class Traffic {
         this.clients = clients;
         this.options = options;
         this.tally = tally;
+        replacements = options.mix == null ? null : new Replacements(options.mix);
     }
 
     int running() {
@@ -71,7 +79,7 @@ final class Traffic {
 
     void submit(TraceLine line, long dueUs) {
         Query query = line.query();
-        tally.sent(query, dueUs);
+        long sentUs = tally.sent(query, dueUs);
         undecided.add(query.id());
         if (query.replaces() != null) {
             beingReplaced.add(query.replaces());
@@ -81,22 +89,22 @@ final class Traffic {
         follow(
                 clients.of(query.id()).reserveShared(query),
                 reservation -> {
-                    tally.decided(query, reservation.record().decision(), dueUs, running.size());
+                    tally.decided(query, reservation.record().decision(), dueUs, sentUs, running.size());
+                    if (query.replaces() != null) {
+                        settleReplacement(query.replaces(), reservation);
+                    }
                     if (reservation.preempted()) {
                         judge(line, Ending.GAVE_UP, 0, dueUs);
                     } else if (reservation.record().held()) {
                         run(line, reservation, dueUs);
                     } else {
-                        if (query.replaces() != null) {
-                            beingReplaced.remove(query.replaces());
-                        }
                         judge(line, ending ? Ending.STOPPED : Ending.REFUSED, 0, dueUs);
                     }
                     withDeadlines.addAndGet(-deadlines);
                     undecided.remove(query.id());
                 },
                 fault -> {
-                    tally.undecided(fault, dueUs);
+                    tally.undecided(fault, dueUs, sentUs);
                     if (fault.getCause() instanceof TollgateException refusal && refusal.status() == 0) {
                         cancel(query.id());
                     }
@@ -104,6 +112,16 @@ final class Traffic {
                     withDeadlines.addAndGet(-deadlines);
                     undecided.remove(query.id());
                 });
+    }
+
+    /** Only a holder replaces, so the replacement of a query that has stopped is dropped. */
+    void replaceWhatIsDue() {
+        long nowUs = ClientClock.micros();
+        for (TraceLine next; replacements != null && (next = replacements.takeDue(nowUs)) != null; ) {
+            if (running.containsKey(requireNonNull(next.query().replaces()))) {
+                submit(next, nowUs);
+            }
+        }
     }
 
     void cancelUndecided() {
@@ -135,6 +153,16 @@ final class Traffic {
         return open.get() > 0 || !abandoned.isEmpty();
     }
 
+    /** The old query's room stays reserved until its holder says that it has left. */
+    private void settleReplacement(String oldId, Reservation replacement) {
+        CompletableFuture<?> old = running.get(oldId);
+        if (old != null && replacement.record().decision() instanceof Decision.Admission) {
+            old.cancel(false);
+        } else {
+            beingReplaced.remove(oldId);
+        }
+    }
+
     private void run(TraceLine line, Reservation reservation, long dueUs) {
         double floor = reservation.placement().floor();
         if (Math.floorMod(line.query().id().hashCode() * 0x9E3779B1, 10_007) < options.abandonPercent * 100.07) {
@@ -145,20 +173,30 @@ final class Traffic {
             return;
         }
         CompletableFuture<Optional<Actual>> work = options.runner.run(line, reservation, sinceS(dueUs));
-        running.put(reservation, work);
-        var unusedLoss = reservation.lost().thenRun(() -> {
-            if (!beingReplaced.contains(reservation.id()) && !reservation.gaveUp() && !reservation.preempted()) {
-                tally.lostLease();
+        running.put(reservation.id(), work);
+        if (replacements != null) {
+            replacements.started(line, ClientClock.micros());
+        }
+        var unusedLoss = reservation.lost().thenAccept(why -> {
+            if (reservation.gaveUp() || reservation.preempted()) {
+                tally.stopped(why);
+            } else if (!beingReplaced.contains(reservation.id())) {
+                tally.lostLease(why);
             }
             work.cancel(false);
         });
         var unusedEnd = work.whenComplete((actual, cutShort) -> {
-            judge(line, cutShort == null ? Ending.FINISHED : whyCutShort(reservation, work), floor, dueUs);
+            Ending how = cutShort == null ? Ending.FINISHED : whyCutShort(reservation, work);
+            judge(line, how, floor, dueUs);
             follow(
-                    cutShort == null ? reservation.complete(actual.orElse(null)) : reservation.cancel(),
+                    switch (how) {
+                        case FINISHED -> reservation.complete(actual.orElse(null));
+                        case REPLACED -> reservation.completeUntimed(null);
+                        default -> reservation.cancel();
+                    },
                     record -> {},
                     tally::error);
-            running.remove(reservation);
+            running.remove(reservation.id());
         });
     }
 
@@ -173,6 +211,7 @@ final class Traffic {
     }
 
     private void judge(TraceLine line, Ending how, double floor, long dueUs) {
+        tally.ended(line.query(), how);
         tally.deadlines.judge(line, how, floor, sinceS(dueUs));
     }
 
