@@ -5,7 +5,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The postings of some blocks, by tenant. */
 interface Chunks {
-    @SuppressWarnings("ArrayRecordComponent")
     record Chunk(long block, byte[] postings) {}
 
     /** In the order of {@link Names}. After null comes the first, and null ends them. It may give tenants that have no postings. */

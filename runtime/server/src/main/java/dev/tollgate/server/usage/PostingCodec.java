@@ -109,6 +109,7 @@ final class PostingCodec {
         return labels;
     }
 
+    @SuppressWarnings("EnumOrdinal")
     private void writeChanges(Packer out, List<Change> changes) {
         for (Change change : changes) {
             int head = (change.kind().ordinal() + 1)

@@ -29,7 +29,6 @@ final class Report {
     /** Accounts that were idle in the range give no row, but still take time. */
     private static final int MOST_ACCOUNTS_PER_ROW = 10;
 
-    @SuppressWarnings("ArrayRecordComponent")
     private record Named(byte[] name, Account.Key key) {}
 
     /** One tenant's sheet at each edge, and the accounts of the last, in order. */

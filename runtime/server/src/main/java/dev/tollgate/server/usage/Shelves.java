@@ -57,7 +57,7 @@ final class Shelves {
             case TENANT_LINK -> 2;
             case LABEL, LABEL_SITE ->
                 OF_TENANTS
-                        + 2 * (requireNonNull(labelKey).hashCode() * 0x9E3779B9 >>> (Integer.SIZE - KEY_BITS))
+                        + 2 * ((requireNonNull(labelKey).hashCode() * 0x9E3779B9) >>> (Integer.SIZE - KEY_BITS))
                         + (grouping == Grouping.LABEL ? 0 : 1);
             case SITE, LINK -> throw new IllegalArgumentException(grouping + " has no shelf");
         };

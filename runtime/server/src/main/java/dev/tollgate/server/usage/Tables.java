@@ -49,7 +49,6 @@ final class Tables implements AutoCloseable {
         RocksDB.loadLibrary();
     }
 
-    @SuppressWarnings("ArrayRecordComponent")
     record Entry(byte[] key, byte[] value) {}
 
     @FunctionalInterface

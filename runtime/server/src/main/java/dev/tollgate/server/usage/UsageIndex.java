@@ -44,7 +44,7 @@ public final class UsageIndex implements AutoCloseable {
     private static final Duration STEP = Duration.ofMillis(50);
 
     /** In the background it rests this many times as long as it works, and so leaves the cores to the queries. */
-    private static final int REST = 7;
+    private static final int REST = 5;
 
     /** Some of the events that follow {@code after}: at most {@code limit}, and none only at the end. */
     public interface Events {
