@@ -4,7 +4,6 @@ import static dev.tollgate.spare.sites.SpareTimes.LONGEST_QUEUED;
 import static dev.tollgate.spare.sites.SpareTimes.LONG_AGO;
 import static dev.tollgate.spare.sites.SpareTimes.OFFER_LIFE;
 import static dev.tollgate.spare.sites.SpareTimes.ROUND;
-import static java.util.Comparator.comparingDouble;
 
 import dev.tollgate.model.SpareNote;
 import dev.tollgate.model.TenantTree;
@@ -105,7 +104,7 @@ public final class SiteSpare {
         List<Offer> offers = new ArrayList<>();
         List<Claim> byRank =
                 new ArrayList<>((now - arrivedAt > LONGEST_QUEUED ? claims.ofRunningRigidWork() : claims).claims());
-        byRank.sort(comparingDouble(Claim::rank));
+        byRank.sort((one, other) -> Double.compare(one.rank(), other.rank()));
         for (Claim claim : byRank) {
             Offer offer = shares.offer(claim, serves ? claim.needs().getOrDefault(site, 0L) : 0, now);
             if (offer != null) {

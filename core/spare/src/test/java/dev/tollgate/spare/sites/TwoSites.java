@@ -50,6 +50,7 @@ final class TwoSites {
     final Deposits deposits = new Deposits(100);
     final List<String> leasesRead = new ArrayList<>();
     final List<String> forgotten = new ArrayList<>();
+    final Map<String, Integer> claimsSent = new HashMap<>();
     long healthyMillicores = Long.MAX_VALUE;
     long now = 1000 * SECOND;
 
@@ -59,7 +60,14 @@ final class TwoSites {
     private final Map<String, Told> told = new HashMap<>();
     private final Queue<Map.Entry<String, Runnable>> underWay = new ArrayDeque<>();
 
+    private final int mostShares;
+
     TwoSites() {
+        this(100);
+    }
+
+    TwoSites(int mostShares) {
+        this.mostShares = mostShares;
         List.of("a1", "a2", "b1", "b2").forEach(this::startAgent);
         List.of("x", "y").forEach(node -> desks.put(node, new SpeedDesk(new Wires(node))));
         run(3 * SECOND);
@@ -67,7 +75,7 @@ final class TwoSites {
 
     void startAgent(String name) {
         String site = name.substring(0, 1);
-        SiteSpare agent = new SiteSpare(name, site, 100);
+        SiteSpare agent = new SiteSpare(name, site, mostShares);
         agent.useSiblings(List.of(site + (name.endsWith("1") ? 2 : 1)));
         agent.useNotes(notes::add);
         agents.put(name, agent);
@@ -204,6 +212,7 @@ final class TwoSites {
 
         @Override
         public void sendToSite(String site, Claims claims) {
+            claims.claims().forEach(claim -> claimsSent.merge(claim.id(), 1, Integer::sum));
             for (String agent : List.of(site + 1, site + 2)) {
                 send(node, agent, () -> {
                     Offers offers = agents.get(agent).hear(claims, now);
