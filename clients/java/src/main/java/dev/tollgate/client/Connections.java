@@ -21,6 +21,15 @@ final class Connections {
     private static final long IDLE_US = 60_000_000;
     private static final int BUSY_IN_A_FLOOD = 8;
 
+    /** No pace may hold every connection. */
+    private static final int MOST_FOR_A_PACE = Dials.MOST_CONNECTIONS / 2;
+
+    /** One slow flight among a few is no reason to wait. */
+    private static final int FEWEST_FREE = 4;
+
+    /** A longer wait is worth another connection. */
+    private static final long TOLERATED_WAIT_US = 4000;
+
     /** Something to send once a connection is free. */
     interface User {
         Call.Pace pace();
@@ -57,6 +66,20 @@ final class Connections {
     void whenFree(User user) {
         waiting.computeIfAbsent(user.pace(), pace -> new ArrayDeque<>()).add(user);
         serve();
+    }
+
+    /** How long a lane's next flight is to wait, so that connections are left for later ones. */
+    long sparingUs(Call.Pace pace, Spacing lane) {
+        int busyNow = busy(pace);
+        int free = Math.min(MOST_FOR_A_PACE - busyNow, Math.max(FEWEST_FREE, idle.size() + dials.leftAtOnce()));
+        long waitUs = lane.waitUs(busyNow, free, loop.micros());
+        if (waitUs > TOLERATED_WAIT_US
+                && !closed
+                && busyNow + idle.size() < MOST_FOR_A_PACE
+                && dials.beginSpare(loop.micros())) {
+            dial();
+        }
+        return waitUs;
     }
 
     boolean isEmpty() {
@@ -100,8 +123,7 @@ final class Connections {
         int unserved = 0;
         for (Call.Pace pace : Call.PACES) {
             Deque<User> users = waiting.get(pace);
-            // No pace may hold every connection.
-            while (!closed && users != null && !users.isEmpty() && busy(pace) < dials.mostConnections / 2) {
+            while (!closed && users != null && !users.isEmpty() && busy(pace) < MOST_FOR_A_PACE) {
                 if (idle.size() > keptFrom(pace)) {
                     lend(idle.pop(), users.remove());
                 } else {

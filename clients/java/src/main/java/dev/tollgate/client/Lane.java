@@ -17,9 +17,6 @@ import java.util.function.BiConsumer;
 final class Lane implements Connections.User {
     private static final int FLIGHTS_PER_MS_OF_GATHERING = 16;
 
-    /** Past this, gathering grows steeply, or a slow cell would soon hold every connection and delay even its 429s. */
-    private static final int MANY_FLIGHTS = 80;
-
     private static final int EAGER_GATHERING_MS = 4;
     private static final int MAX_BATCH_OPS = 1000;
     private static final int MAX_BATCH_BYTES = 1 << 20;
@@ -30,7 +27,7 @@ final class Lane implements Connections.User {
     private final Queue<Call> gathered = new ArrayDeque<>();
     private final Call.Pace pace;
     private final ClientOptions.Batching batching;
-    private int flights;
+    private final Spacing spacing = new Spacing();
 
     Lane(Loop loop, NodeState node, Call.Pace pace, ClientOptions.Batching batching, BiConsumer<Call, Reply> replies) {
         this.loop = loop;
@@ -45,13 +42,13 @@ final class Lane implements Connections.User {
         if (gathered.size() > 1) {
             return;
         }
-        int gatherMs = switch (batching) {
-            case ADAPTIVE -> gatheringMs(flights);
-            case ALWAYS -> Math.max(EAGER_GATHERING_MS, gatheringMs(flights));
+        long gatherMs = switch (batching) {
+            case ADAPTIVE -> gatheringMs();
+            case ALWAYS -> Math.max(EAGER_GATHERING_MS, gatheringMs());
             case NEVER -> 0;
         };
         if (gatherMs > 0) {
-            loop.after(gatherMs * 1000L, () -> node.whenFree(this));
+            loop.after(gatherMs * 1000, () -> node.whenFree(this));
         } else if (pace == Call.Pace.RENEWAL || pace == Call.Pace.SPEED) {
             loop.execute(() -> node.whenFree(this));
         } else {
@@ -79,10 +76,11 @@ final class Lane implements Connections.User {
         if (!gathered.isEmpty()) {
             loop.execute(() -> node.whenFree(this));
         }
-        flights++;
-        return new Flight(node, calls, replies, loop.micros())
+        long nowUs = loop.micros();
+        spacing.departed(nowUs);
+        return new Flight(node, calls, replies, nowUs)
                 .start(connection.send(request), alone == null)
-                .andThen(ended -> flights--);
+                .andThen(ended -> spacing.landed(nowUs));
     }
 
     @Override
@@ -95,9 +93,11 @@ final class Lane implements Connections.User {
         }
     }
 
-    static int gatheringMs(int flights) {
-        int excess = Math.max(0, flights - MANY_FLIGHTS);
-        return (flights + excess * excess / 2) / FLIGHTS_PER_MS_OF_GATHERING;
+    /** Renewals and speeds must not wait long, and documents are never batched. */
+    private long gatheringMs() {
+        boolean spares = pace != Call.Pace.RENEWAL && pace != Call.Pace.SPEED && pace != Call.Pace.DOCUMENT;
+        return Math.max(
+                spacing.flights() / FLIGHTS_PER_MS_OF_GATHERING, spares ? node.sparingUs(pace, spacing) / 1000 : 0);
     }
 
     private HttpRequest batch(List<Call> calls) {

@@ -71,6 +71,10 @@ final class NodeState {
         connections.whenFree(user);
     }
 
+    long sparingUs(Call.Pace pace, Spacing lane) {
+        return up ? connections.sparingUs(pace, lane) : 0;
+    }
+
     void departed(Flight flight) {
         flights.add(flight);
     }

@@ -1,5 +1,6 @@
 package dev.tollgate.client;
 
+import java.util.LongSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.QueryRecord;
@@ -12,11 +13,48 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BatchingTest extends ClientRig {
+    @ParameterizedTest
+    @ValueSource(strings = {"http", "https"})
+    void queriesThatTakeSecondsDoNotKeepTheOthersFromLeaving(String scheme) {
+        FakeNode node = node(scheme);
+        node.script = (op, id) -> node.after(id.startsWith("slow") ? 3000 : 10, FakeNode.held(id, 30));
+        TollgateClient client = client(options -> options.withUrls(List.of(node.url())));
+        waitsBeside(client, "quick", 1000);
+
+        assertThat(waitsBeside(client, "slow", 6000).getMax()).isLessThan(250_000);
+    }
+
     @Test
-    void aLaneSpreadsItsConnectionsOverTheWaitsOfASlowCell() {
-        assertThat(Lane.gatheringMs(15)).isZero();
-        assertThat(Lane.gatheringMs(80)).isEqualTo(5);
-        assertThat(IntStream.range(0, 128).map(Lane::gatheringMs).sum()).isGreaterThan(1500);
+    void steadyTrafficWithFarQueriesGetsTheConnectionsThatItNeeds() {
+        FakeNode node = node("https");
+        node.script = (op, id) -> node.after(id.startsWith("far") ? 250 : 10, FakeNode.held(id, 30));
+        TollgateClient client = client(options -> options.withUrls(List.of(node.url())));
+        waitsBeside(client, "far-early", 10_000);
+
+        assertThat(waitsBeside(client, "far", 2000).getAverage()).isLessThan(15_000);
+    }
+
+    @Test
+    void aStallOpensFewConnectionsThatNeedAHandshake() {
+        FakeNode node = node("https");
+        node.script = (op, id) -> node.after(id.startsWith("slow") ? 4000 : 10, FakeNode.held(id, 30));
+        waitsBeside(client(options -> options.withUrls(List.of(node.url()))), "slow", 4000);
+
+        assertThat(node.connections).hasValueLessThan(32 + 4 * 10 + 5);
+    }
+
+    /** Sends a quick query and one with that prefix every 2 ms. Returns the quick ones' waits in microseconds. */
+    private LongSummaryStatistics waitsBeside(TollgateClient client, String prefix, int millis) {
+        LongSummaryStatistics waits = new LongSummaryStatistics();
+        List<CompletableFuture<?>> answers = new ArrayList<>();
+        for (int round = 0; round < millis / 2; round++) {
+            long sentUs = loop.micros();
+            answers.add(client.submit(query(prefix + round)));
+            answers.add(client.submit(query("q" + sentUs)).thenRun(() -> waits.accept(loop.micros() - sentUs)));
+            loop.pass(2);
+        }
+        answers.forEach(loop::await);
+        return waits;
     }
 
     @Test
@@ -99,7 +137,7 @@ class BatchingTest extends ClientRig {
         }
         first.paused = false;
         answers.forEach(loop::await);
-        assertThat(first.connections).hasValueLessThan(Dials.to(first.url()).mostConnections);
+        assertThat(first.connections).hasValueLessThan(Dials.MOST_CONNECTIONS);
     }
 
     @Test

@@ -20,7 +20,11 @@ abstract class ClientRig {
     }
 
     final FakeNode node() {
-        return network.addNode();
+        return node("http");
+    }
+
+    final FakeNode node(String scheme) {
+        return network.addNode(scheme);
     }
 
     TollgateClient client() {

@@ -22,8 +22,8 @@ final class FakeNetwork implements Transport {
         this.loop = loop;
     }
 
-    FakeNode addNode() {
-        FakeNode node = new FakeNode(loop);
+    FakeNode addNode(String scheme) {
+        FakeNode node = new FakeNode(loop, scheme);
         nodes.put(node.url(), node);
         return node;
     }

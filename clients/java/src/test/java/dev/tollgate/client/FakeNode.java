@@ -59,10 +59,11 @@ final class FakeNode {
     volatile boolean dead;
     volatile boolean streams = true;
     volatile Throwable handshakeFault;
-    private final URI url = URI.create("http://node-" + NODES.incrementAndGet() + ".invalid");
+    private final URI url;
     private final Loop loop;
 
-    FakeNode(Loop loop) {
+    FakeNode(Loop loop, String scheme) {
+        url = URI.create(scheme + "://node-" + NODES.incrementAndGet() + ".invalid");
         this.loop = loop;
     }
 

@@ -21,7 +21,7 @@ final class HttpNode implements AutoCloseable {
     }
 
     HttpNode(HttpServerOptions options) {
-        node = new FakeNode(loop);
+        node = new FakeNode(loop, "http");
         tls = options.isSsl();
         server = Future.<HttpServer>future(listening -> loop.execute(() -> loop.context()
                         .owner()

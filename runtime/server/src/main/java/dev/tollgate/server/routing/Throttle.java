@@ -11,6 +11,9 @@ import java.util.Map;
  *
  * <p>The node may have a second's worth of the cell's answers open. While even the quickest answers are slow, they
  * have stood in a queue, and that allowance shrinks. Answers that are slow for their own reasons never shrink it.
+ *
+ * <p>A cell that was keeping up and then stops answering is most likely electing. Its next leader clears the backlog sooner
+ * than refused callers come back, so the node may then keep a few seconds of its usual traffic open.
  */
 final class Throttle {
     static final int ALWAYS_OPEN = 200;
@@ -30,6 +33,11 @@ final class Throttle {
     private static final long MOST_ALLOWANCE_MS = 1000;
     private static final long REGAINED_IN_A_SLOT_MS = 50;
     private static final double KEPT_IN_A_SLOT = 0.8;
+    private static final long SILENCE_MS = 300;
+    private static final long CALM_BEFORE_AN_ELECTION_MS = 2000;
+    private static final int ELECTION_ALLOWANCE_S = 3;
+    private static final long ELECTION_AND_BACKLOG_MS = 5000;
+
     private static final long UNKNOWN = Integer.MAX_VALUE;
 
     private final int[] decidedBySlot = new int[SLOTS_A_SECOND];
@@ -51,6 +59,13 @@ final class Throttle {
     private long behindSinceMs;
     private long lastBehindMs = Long.MIN_VALUE / 2;
     private long refusedAtMs = Long.MIN_VALUE / 2;
+
+    private long answeredAtMs = Long.MIN_VALUE / 2;
+    /** In the second up to then, or 0 if the cell had lately been behind. */
+    private int decidedWhileCalm;
+
+    private long electionEndsAtMs = Long.MIN_VALUE / 2;
+    private long electionAllowance;
 
     /** For a query that has had 429. If it returns true, call {@link #leaveAsRetry} with the answer. */
     synchronized boolean enterAsRetry(String tenant, long nowMs) {
@@ -76,7 +91,7 @@ final class Throttle {
     /** If it returns true, call {@link #leave} with the answer. */
     synchronized boolean enter(String tenant, long nowMs) {
         moveTo(nowMs);
-        long allowance = decidedInLastSecond * allowanceMs / 1000;
+        long allowance = Math.max(decidedInLastSecond * allowanceMs / 1000, allowanceForAnElection(nowMs));
         boolean behind = open >= Math.max(ALWAYS_OPEN, allowance);
         if (behind) {
             behindSinceMs = nowMs - lastBehindMs > PATIENCE_MS / 2 ? nowMs : behindSinceMs;
@@ -107,7 +122,19 @@ final class Throttle {
             decidedBySlot[Math.floorMod(slot, SLOTS_A_SECOND)]++;
             decidedInLastSecond++;
             quickestInSlotMs = Math.min(quickestInSlotMs, nowMs - enteredMs);
+            long strainedAtMs = Math.max(electionEndsAtMs, Math.max(lastBehindMs, refusedAtMs));
+            decidedWhileCalm = nowMs - strainedAtMs > CALM_BEFORE_AN_ELECTION_MS ? decidedInLastSecond : 0;
+            answeredAtMs = nowMs;
         }
+    }
+
+    private long allowanceForAnElection(long nowMs) {
+        if (decidedWhileCalm > 0 && open > 0 && nowMs - answeredAtMs > SILENCE_MS) {
+            electionEndsAtMs = answeredAtMs + ELECTION_AND_BACKLOG_MS;
+            electionAllowance = (long) ELECTION_ALLOWANCE_S * decidedWhileCalm;
+            decidedWhileCalm = 0;
+        }
+        return nowMs < electionEndsAtMs ? electionAllowance : 0;
     }
 
     private void reviewAllowance() {

@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 class LostSiteThroughThrottlesTest {
     private static final Answer DECIDED = new Answer.Unknown("q");
     private static final int PEAK_PER_MS = 9;
-    private static final long LEADS_AT_MS = 1700;
     private static final long CLOCK_MS = 60_000;
 
     private record Call(Throttle node, String tenant, boolean needsTheSite, long firstSentMs) {}
@@ -34,6 +33,8 @@ class LostSiteThroughThrottlesTest {
     private final Queue<Event> agenda = new PriorityQueue<>(Comparator.comparingLong(Event::atMs));
     private long nowMs;
     private long lastSlowSentMs;
+    private long leadsAtMs = 1700;
+    private long firstRefusalMs = Long.MAX_VALUE;
 
     @Test
     void queriesThatTheLeaderSaysItKeepsHoldUpNoOthers() {
@@ -49,13 +50,28 @@ class LostSiteThroughThrottlesTest {
         assertThat(lastSlowSentMs).isGreaterThan(6000);
     }
 
+    @Test
+    void anElectionGetsNoQueryRefused() {
+        play(5000, true);
+
+        assertThat(firstRefusalMs).isEqualTo(Long.MAX_VALUE);
+    }
+
+    @Test
+    void aCellThatStaysWithoutALeaderHasItsQueriesRefused() {
+        leadsAtMs = 15_000;
+        play(0, true);
+
+        assertThat(firstRefusalMs).isBetween(3000L, 4500L);
+    }
+
     private void play(long keptForMs, boolean saysSo) {
         for (nowMs = -5000; nowMs < 20_000; nowMs++) {
             for (long fresh = 4 + (nowMs & 1); fresh > 0; fresh--) {
                 String tenant = "t" + (int) Math.pow(10_000, random.nextDouble());
                 send(new Call(nodes.get(random.nextInt(nodes.size())), tenant, random.nextDouble() < 0.3, nowMs));
             }
-            boolean leads = nowMs < 0 || nowMs >= LEADS_AT_MS;
+            boolean leads = nowMs < 0 || nowMs >= leadsAtMs;
             for (int planned = 0; leads && planned < PEAK_PER_MS && !atTheCell.isEmpty(); planned++) {
                 plan(atTheCell.remove(), keptForMs, saysSo);
             }
@@ -69,6 +85,7 @@ class LostSiteThroughThrottlesTest {
         if (call.node.enter(call.tenant, CLOCK_MS + nowMs)) {
             atTheCell.add(new Open(call, nowMs));
         } else {
+            firstRefusalMs = Math.min(firstRefusalMs, nowMs);
             agenda.add(new Event(nowMs + random.nextInt(1000, 1250), () -> send(call)));
         }
     }
@@ -77,7 +94,7 @@ class LostSiteThroughThrottlesTest {
         Call call = open.call;
         long endsAtMs = nowMs + random.nextInt(60, 300);
         if (call.needsTheSite && nowMs >= 0) {
-            endsAtMs = Math.max(endsAtMs, LEADS_AT_MS + (saysSo ? Math.min(600, keptForMs) : keptForMs));
+            endsAtMs = Math.max(endsAtMs, leadsAtMs + (saysSo ? Math.min(600, keptForMs) : keptForMs));
         } else if (endsAtMs - call.firstSentMs > 600) {
             lastSlowSentMs = Math.max(lastSlowSentMs, call.firstSentMs);
         }
