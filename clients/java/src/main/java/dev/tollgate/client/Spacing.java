@@ -31,7 +31,7 @@ final class Spacing {
     }
 
     /**
-     * How long the next flight must still wait. All lanes together wait no longer than it takes to get a new connection.
+     * How long the next flight must still wait. That is never longer than it takes to get a new connection.
      *
      * @param busy the connections that all lanes of this pace hold
      * @param free those that they could have at once
@@ -44,6 +44,6 @@ final class Spacing {
         long meanAgeUs = lastDepartureUs - sumOfDeparturesUs / flights;
         // Flights that are stuck say nothing of the next one, if later ones have landed.
         long apartUs = Math.min((long) (meanAgeUs * used * used * used * used), (lastDepartureUs - answeredUpToUs) / 2);
-        return lastDepartureUs + Math.min(apartUs, Dials.BETWEEN_SPARES_US * busy / flights) - nowUs;
+        return lastDepartureUs + Math.min(apartUs, Dials.BETWEEN_SPARES_US) - nowUs;
     }
 }

@@ -35,6 +35,9 @@ final class RunningQueries {
     /** A new leader takes up so many of its predecessors' queries at once, and a quarter as many in each sweep. No promise rests on them. */
     static final int INHERITED_AT_ONCE = 10_000;
 
+    /** The rest wait for this long, since the leader needs all its time for the election's backlog. */
+    static final long BACKLOG_LASTS = 4 * Timeline.SECOND;
+
     /** Many are listed together, since the lists are then in the cache. The shortest queries have ended by then. */
     private static final int MOST_UNLISTED = 4096;
 
@@ -97,6 +100,7 @@ final class RunningQueries {
     private final Map<String, Running> running = new HashMap<>();
     private final List<Running> unlisted = new ArrayList<>();
     private final Queue<HeldLease> inherited;
+    private final long inheritsFrom;
 
     /** By the resource's name, since a move changes its index. */
     private final Map<String, Use> uses = new HashMap<>();
@@ -108,12 +112,15 @@ final class RunningQueries {
         time = context.time();
         leases = context.leases();
         inherited = new ArrayDeque<>(leases.all());
+        inheritsFrom = time.now() + BACKLOG_LASTS;
         inherit(INHERITED_AT_ONCE, tenant -> {});
     }
 
     /** Takes up some of the queries that earlier leaders admitted, and tells their tenants. */
     void inheritSome(Consumer<String> tenants) {
-        inherit(INHERITED_AT_ONCE / 4, tenants);
+        if (time.now() >= inheritsFrom) {
+            inherit(INHERITED_AT_ONCE / 4, tenants);
+        }
     }
 
     private void inherit(int most, Consumer<String> tenants) {
