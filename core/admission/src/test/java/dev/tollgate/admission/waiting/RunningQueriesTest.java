@@ -93,6 +93,11 @@ class RunningQueriesTest implements Outbox {
 
         second.leases().removeReleased(ledger.apply(new Batch(2, 1, 0, completions)));
         IntStream.range(0, count / 2).forEach(half -> running.remove("q" + 2 * half));
+        long beforeTheRest = running.heldBy("default", 0);
+        running.inheritSome(tenant -> {});
+        assertThat(running.heldBy("default", 0)).isEqualTo(beforeTheRest).isLessThan(1000L * count / 2);
+
+        second.time().moveTo(second.time().now() + RunningQueries.BACKLOG_LASTS);
         running.inheritSome(tenant -> {});
         assertThat(running.heldBy("default", 0)).isEqualTo(1000L * count / 2);
     }
