@@ -38,7 +38,9 @@ final class Dials {
 
     /** A pace that has no connection at all may pass the cap, so that no client and no renewal is shut out. */
     synchronized boolean begin(boolean firstOfItsPace, long nowUs) {
-        if (dialling >= mostAtOnce || paused(nowUs) || (connections >= mostInAHurry && !firstOfItsPace && !takeSpare(nowUs))) {
+        if (dialling >= mostAtOnce
+                || paused(nowUs)
+                || (connections >= mostInAHurry && !firstOfItsPace && !takeSpare(nowUs))) {
             return false;
         }
         dialling++;

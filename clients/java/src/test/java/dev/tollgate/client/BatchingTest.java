@@ -1,11 +1,11 @@
 package dev.tollgate.client;
 
-import java.util.LongSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.QueryRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
