@@ -72,6 +72,7 @@ final class Rounds {
     /** By how much recent echoes were slower than the fastest from the same place. */
     private long queueing;
 
+    private long lastSurvey = Timeline.LONG_AGO;
     private boolean hasHubs;
     private long crowdedUntil = Timeline.LONG_AGO;
 
@@ -148,6 +149,11 @@ final class Rounds {
         queueing += (Math.min(2 * SLOWEST_PACE, delay) - queueing) / 32;
     }
 
+    /** The stamp of the latest survey. */
+    long lastSurvey() {
+        return lastSurvey;
+    }
+
     long nextAt() {
         return nextAt;
     }
@@ -202,10 +208,14 @@ final class Rounds {
         });
         hub.sentByHub(nonce, time.now());
         boolean isOwn = hub.state.owned;
+        Boolean mayFan = states.estate().has(Capability.PROBE_FANS) ? true : null;
+        lastSurvey = nonce;
         outbox.sendToSite(
                 nameOf(hub.from),
-                Message.Probe.of(node, epoch, nonce, new Message.Survey(stops, isOwn ? 0 : PATIENCE)));
-        pause(lane, unlessEchoesQueue(isOwn ? OWN_HUB_PAUSE : OTHER_HUB_PAUSE));
+                Message.Probe.of(node, epoch, nonce, new Message.Survey(stops, isOwn ? 0 : PATIENCE, mayFan)));
+        // Few probes go straight while there are hubs, mostly to stalled agents, so they say little of the own cell's
+        // queues.
+        pause(lane, isOwn ? OWN_HUB_PAUSE : unlessEchoesQueue(OTHER_HUB_PAUSE));
     }
 
     private long unlessEchoesQueue(long pause) {
