@@ -27,7 +27,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -103,6 +105,7 @@ class StoredClustersIT {
             held.forEach(this::complete);
             completeReplaced();
             allCapacityReturns(sites);
+            usageCountsEveryAdmission();
             try (Stream<Path> nodes = Files.list(folder.resolve("data"))) {
                 assertThat(nodes).as("replicas that parted").noneMatch(node -> Files.exists(node.resolve("parted")));
             }
@@ -174,6 +177,28 @@ class StoredClustersIT {
             for (int i = 0; i < before.size(); i++) {
                 assertKept(before.get(i), now.path(i), cell + "'s event " + (i + 1));
             }
+        }
+    }
+
+    /** The stored folders have the sums of their own release, which are made again. */
+    private void usageCountsEveryAdmission() {
+        for (String cell : CELLS) {
+            Map<String, Long> admitted = new HashMap<>();
+            for (JsonNode event :
+                    call("GET", "/v1/events?limit=10000&cell=" + cell, "").get("events")) {
+                if (event.get("type").asText().equals("admit")) {
+                    admitted.merge(event.at("/query/tenant").asText(), 1L, Long::sum);
+                }
+            }
+            Map<String, Long> reported = new HashMap<>();
+            JsonNode usage = call("GET", "/v1/usage?cell=" + cell, "");
+            for (String list : List.of("rows", "undated")) {
+                usage.path(list)
+                        .forEach(row -> reported.merge(
+                                row.get("tenant").asText(), row.get("admitted").asLong(), Long::sum));
+            }
+            reported.values().removeIf(count -> count == 0);
+            assertThat(reported).as("%s's usage", cell).isNotEmpty().isEqualTo(admitted);
         }
     }
 

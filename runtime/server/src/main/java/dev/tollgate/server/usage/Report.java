@@ -1,9 +1,8 @@
 package dev.tollgate.server.usage;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tollgate.ledger.usage.Account;
 import dev.tollgate.ledger.usage.Breakdown;
+import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Sheet;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
@@ -14,6 +13,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -31,21 +31,69 @@ final class Report {
 
     private record Named(byte[] name, Account.Key key) {}
 
-    /** One tenant's sheet at each edge, and the accounts of the last, in order. */
-    private record Sheets(Breakdown by, @Nullable String tenant, List<Sheet> atEdges, List<Named> accounts) {}
+    /** One tenant's sheet at each edge. */
+    private static final class Sheets {
+        final Breakdown by;
+        final @Nullable String tenant;
+        final List<View.Reading> readings;
+        final List<Sheet> atEdges = new ArrayList<>();
+
+        /** Those of the last, in order. */
+        final List<Named> accounts = new ArrayList<>();
+
+        Sheets(Breakdown by, @Nullable String tenant, List<View> views) {
+            this.by = by;
+            this.tenant = tenant;
+            readings = views.stream().map(view -> view.read(tenant)).toList();
+        }
+
+        /** False if the time is up first. */
+        boolean read(BooleanSupplier timeIsUp) {
+            while (atEdges.size() < readings.size()) {
+                Sheet sheet = readings.get(atEdges.size()).advance(timeIsUp);
+                if (sheet == null) {
+                    return false;
+                }
+                atEdges.add(sheet);
+                if (atEdges.size() == readings.size()) {
+                    list(sheet);
+                }
+            }
+            return true;
+        }
+
+        private void list(Sheet last) {
+            for (Sheet.Line line : last.lines()) {
+                for (String place : line.accounts.keySet()) {
+                    Account.Key key = new Account.Key(by, tenant, place, line.value);
+                    accounts.add(new Named(Names.of(key), key));
+                }
+            }
+            accounts.sort(Comparator.comparing(Named::name, Arrays::compareUnsigned));
+        }
+    }
 
     private final Sums sums;
+    private final List<Breakdown> groupings;
     private final List<Edge> edges;
     private final Chronology chronology;
 
-    /** A page may end among a tenant's rows. */
+    /** In the order of the accounts' names. Each has a view for each edge. */
+    private final Map<Breakdown, List<View>> views = new TreeMap<>(Comparator.comparing(Breakdown::grouping));
+
+    /** A page may end among a tenant's rows, or before they have been summed. */
     private @Nullable Sheets latest;
 
+    /** The last page's cursor. No account lies between it and {@link #latest}, so the next page can go on there. */
+    private Account.@Nullable Key endedAfter;
+
     /** @param edges the two ends, and between them the start and the end of each undated period */
-    Report(Sums sums, List<Edge> edges, Chronology chronology) {
+    Report(Sums sums, List<Breakdown> groupings, List<Edge> edges, Chronology chronology) {
         this.sums = sums;
+        this.groupings = groupings;
         this.edges = edges;
         this.chronology = chronology;
+        groupings.forEach(by -> views.put(by, edges.stream().map(edge -> sums.view(by, edge)).toList()));
     }
 
     /** It keeps the end of the range, since "now" moves on between pages. */
@@ -66,77 +114,86 @@ final class Report {
         }
     }
 
-    Edge from() {
+    private Edge from() {
         return edges.get(0);
     }
 
-    Edge to() {
+    private Edge to() {
         return edges.get(edges.size() - 1);
     }
 
-    List<Long> blocks() {
-        return edges.stream().map(edge -> edge.block().number()).toList();
+    /** It must come before each page. False if the time is up first. */
+    boolean prepare(BooleanSupplier timeIsUp) {
+        return sums.prepare(views.values().stream().flatMap(List::stream).toList(), timeIsUp);
     }
 
-    /** The postings that {@link Sums#prepare} gives its {@link #blocks} must be there. */
-    Usage.Page page(List<Breakdown> groupings, int limit, @Nullable Cursor start, BooleanSupplier timeIsUp) {
-        int mostRows = limit == 0 ? MOST_ROWS_UNPAGED : limit;
-        long accountsLeft = (long) MOST_ACCOUNTS_PER_ROW * mostRows;
-        List<UsageRow> rows = new ArrayList<>();
-        List<UsageRow> undated = new ArrayList<>();
-        Account.Key last = null;
-        for (Breakdown by : groupings.stream()
-                .distinct()
-                .sorted(Comparator.comparing(Breakdown::grouping))
-                .toList()) {
-            if (start != null && by.grouping().compareTo(start.after.by().grouping()) < 0) {
-                continue;
+    /** With a limit, it also ends when the time is up, and may then have no row. */
+    Usage.Page page(int limit, @Nullable Cursor start, BooleanSupplier timeIsUp) {
+        PageDraft page = new PageDraft(limit, start, limit == 0 ? () -> false : timeIsUp);
+        boolean whole = views.entrySet().stream().allMatch(of -> page.add(of.getKey(), of.getValue()));
+        endedAfter = whole ? null : page.last;
+        if (!whole && limit == 0) {
+            throw new InvalidInputException(
+                    "limit", "is needed, since the report is too long for one answer. Ask for pages.");
+        }
+        return new Usage.Page(
+                sorted(page.rows, groupings),
+                whole ? null : new Cursor(to().timeMs(), page.last).text(),
+                page.undated.isEmpty() ? null : sorted(page.undated, groupings),
+                start == null ? parents() : null);
+    }
+
+    private final class PageDraft {
+        final List<UsageRow> rows = new ArrayList<>();
+        final List<UsageRow> undated = new ArrayList<>();
+
+        /** All up to this account is in this page or an earlier one. */
+        Account.Key last;
+
+        private final int mostRows;
+        private final BooleanSupplier timeIsUp;
+        private long accountsLeft;
+
+        PageDraft(int limit, @Nullable Cursor start, BooleanSupplier timeIsUp) {
+            this.timeIsUp = timeIsUp;
+            mostRows = limit == 0 ? MOST_ROWS_UNPAGED : limit;
+            accountsLeft = (long) MOST_ACCOUNTS_PER_ROW * mostRows;
+            last = start == null ? before(new Breakdown(Grouping.TENANT, null)) : start.after;
+        }
+
+        /** False if the page ends first. */
+        boolean add(Breakdown by, List<View> atEdges) {
+            if (by.grouping().compareTo(last.by().grouping()) < 0) {
+                return true;
             }
-            Account.Key after = start != null && by.equals(start.after.by()) ? start.after : before(by);
-            byte[] afterName = Names.of(after);
-            List<Sums.View> views =
-                    edges.stream().map(edge -> sums.view(by, edge)).toList();
-            String tenant = after.tenant();
+            last = by.equals(last.by()) ? last : before(by);
+            String tenant = last.equals(endedAfter) && latest != null && latest.by.equals(by) ? latest.tenant : last.tenant();
             do {
-                Sheets sheets = sheets(by, tenant, views);
-                boolean late = limit > 0 && last != null && timeIsUp.getAsBoolean();
-                for (Named account : sheets.accounts) {
-                    if (Arrays.compareUnsigned(account.name, afterName) <= 0) {
-                        continue;
-                    }
-                    if (late || rows.size() == mostRows || undated.size() == mostRows || accountsLeft-- == 0) {
-                        if (limit == 0) {
-                            throw new InvalidInputException(
-                                    "limit", "is needed, since the report is too long for one answer. Ask for pages.");
-                        }
-                        Cursor next = new Cursor(to().timeMs(), requireNonNull(last));
-                        return page(rows, undated, groupings, start == null, next.text());
+                if (latest == null || !latest.by.equals(by) || !Objects.equals(latest.tenant, tenant)) {
+                    latest = new Sheets(by, tenant, atEdges);
+                }
+                if (!latest.read(timeIsUp) || !add(latest)) {
+                    return false;
+                }
+                tenant = atEdges.get(atEdges.size() - 1).tenantAfter(tenant);
+            } while (tenant != null);
+            return true;
+        }
+
+        private boolean add(Sheets sheets) {
+            byte[] after = Names.of(last);
+            for (Named account : sheets.accounts) {
+                if (Arrays.compareUnsigned(account.name, after) > 0) {
+                    if (rows.size() == mostRows || undated.size() == mostRows || accountsLeft-- == 0) {
+                        return false;
                     }
                     last = account.key;
                     sumOfEveryOtherPart(0, sheets, last).ifPresent(rows::add);
                     sumOfEveryOtherPart(1, sheets, last).ifPresent(undated::add);
                 }
-                tenant = views.get(views.size() - 1).tenantAfter(tenant);
-            } while (tenant != null);
-        }
-        return page(rows, undated, groupings, start == null, null);
-    }
-
-    private Sheets sheets(Breakdown by, @Nullable String tenant, List<Sums.View> views) {
-        if (latest != null && latest.by.equals(by) && Objects.equals(latest.tenant, tenant)) {
-            return latest;
-        }
-        List<Sheet> atEdges = views.stream().map(view -> view.sheet(tenant)).toList();
-        List<Named> accounts = new ArrayList<>();
-        for (Sheet.Line line : atEdges.get(atEdges.size() - 1).lines()) {
-            for (String place : line.accounts.keySet()) {
-                Account.Key key = new Account.Key(by, tenant, place, line.value);
-                accounts.add(new Named(Names.of(key), key));
             }
+            return true;
         }
-        accounts.sort(Comparator.comparing(Named::name, Arrays::compareUnsigned));
-        latest = new Sheets(by, tenant, atEdges, accounts);
-        return latest;
     }
 
     private Optional<UsageRow> sumOfEveryOtherPart(int first, Sheets sheets, Account.Key key) {
@@ -155,19 +212,6 @@ final class Report {
             }
         }
         return Optional.ofNullable(sum);
-    }
-
-    private Usage.Page page(
-            List<UsageRow> rows,
-            List<UsageRow> undated,
-            List<Breakdown> groupings,
-            boolean first,
-            @Nullable String next) {
-        return new Usage.Page(
-                sorted(rows, groupings),
-                next,
-                undated.isEmpty() ? null : sorted(undated, groupings),
-                first ? parents() : null);
     }
 
     /** Each begins later than the one before. */

@@ -8,6 +8,7 @@ import dev.tollgate.ledger.usage.Grouping;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,14 +88,13 @@ final class Shelves {
         return latest.values().stream().mapToLong(Cut::block).min().orElse(0);
     }
 
-    long firstDueBlock() {
-        return latest.values().stream().mapToLong(Cut::dueBlock).min().orElse(Long.MAX_VALUE);
+    long firstDueBlock(Predicate<Cut> among) {
+        return latest.values().stream().filter(among).mapToLong(Cut::dueBlock).min().orElse(Long.MAX_VALUE);
     }
 
-    /** Those that are due with that block, and whose cut is no earlier than {@code leastCutBlock}. */
-    Map<Integer, Cut> dueWith(long block, long leastCutBlock) {
+    Map<Integer, Cut> dueWith(long block, Predicate<Cut> among) {
         Map<Integer, Cut> due = new TreeMap<>(latest);
-        due.values().removeIf(cut -> cut.dueBlock() != block || cut.block < leastCutBlock);
+        due.values().removeIf(cut -> cut.dueBlock() != block || !among.test(cut));
         return due;
     }
 

@@ -1,16 +1,12 @@
 package dev.tollgate.server.usage;
 
 import dev.tollgate.ledger.usage.Breakdown;
-import dev.tollgate.ledger.usage.Grouping;
 import dev.tollgate.ledger.usage.Meter;
-import dev.tollgate.ledger.usage.Posting;
-import dev.tollgate.ledger.usage.Sheet;
 import dev.tollgate.ledger.usage.Usage;
-import dev.tollgate.model.Event;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,22 +29,42 @@ final class Sums implements AutoCloseable {
 
     private static final int MOST_GROWTH = 4;
 
-    /** New blocks come before a fold, until it is this share of the longest period late. */
-    private static final double MOST_DELAY = 1 / 8.0;
+    /** The folds of the shelves with short periods, or with long ones. A long fold takes minutes, and must not hold up the others. */
+    private final class Lane {
+        private final Predicate<Shelves.Cut> has;
 
-    private enum Stop {
-        TIME_IS_REACHED,
-        BLOCK_IS_FULL,
-        NO_MORE_EVENTS,
-        TIME_IS_UP
-    }
+        /** In blocks. New blocks come before a fold, until it is this late. */
+        private final int mostDelay;
 
-    /** A block that is being made from the history. */
-    private record Draft(Blocks.Block before, Meter meter, OpenBlock postings) {
-        List<Usage.Parents> newParents() {
-            return meter.newParents().stream()
-                    .filter(parents -> parents.seq() > before.end().seq())
-                    .toList();
+        private @Nullable Fold fold;
+
+        Lane(Predicate<Shelves.Cut> has, int mostDelay) {
+            this.has = has;
+            this.mostDelay = mostDelay;
+        }
+
+        /** Makes the cuts that are due up to that block. False if the time is up first. */
+        boolean foldThrough(long lastBlock, BooleanSupplier timeIsUp) {
+            while ((fold == null ? store.shelves.firstDueBlock(has) : fold.block()) <= lastBlock) {
+                if (fold == null) {
+                    long block = store.shelves.firstDueBlock(has);
+                    Map<Integer, Shelves.Cut> due = store.shelves.dueWith(block, has);
+                    long after = due.values().stream()
+                            .mapToLong(Shelves.Cut::block)
+                            .min()
+                            .orElseThrow();
+                    if (!remake(after, block, timeIsUp)) {
+                        return false;
+                    }
+                    fold = new Fold(store, sizes, history.chronology, due, block, store.postings.between(after, block));
+                }
+                if (!fold.advance(timeIsUp)) {
+                    return false;
+                }
+                fold = null;
+                store.postings.dropThrough(store.shelves.oldestCutBlock());
+            }
+            return true;
         }
     }
 
@@ -63,16 +79,25 @@ final class Sums implements AutoCloseable {
     /** Whether the tip last stopped at the history's end. */
     private boolean tipIsAtEnd;
 
-    /** It has made a dropped block again, and may go on with the next. */
-    private @Nullable Meter remaker;
+    private final List<Lane> lanes;
 
-    private @Nullable Fold fold;
+    /** By their times. */
+    private final Lately<Long, Draft> edges;
+
+    /** By their numbers, dropped blocks that are being made again. */
+    private final Lately<Long, Draft> remade;
 
     Sums(Store store, DatedHistory history, Sizes sizes) {
         this.store = store;
         this.history = history;
         this.sizes = sizes;
         recent = new RecentHoldings(store.codec, sizes.holdingsBytes());
+        edges = new Lately<>(sizes.keptForReports());
+        remade = new Lately<>(sizes.keptForReports());
+        int longPeriod = sizes.longestPeriod() / 8;
+        lanes = List.of(
+                new Lane(cut -> cut.period() < longPeriod, longPeriod / 2),
+                new Lane(cut -> cut.period() >= longPeriod, sizes.longestPeriod() / 2));
     }
 
     boolean isOfThisHistory() {
@@ -82,29 +107,33 @@ final class Sums implements AutoCloseable {
 
     /** Returns whether more is due when the time is up. */
     boolean work(BooleanSupplier timeIsUp) {
-        if (!reach(Long.MAX_VALUE, timeIsUp, timeIsUp)
-                || !foldThrough(tip().before.number(), timeIsUp)) {
+        edges.expire();
+        if (!reach(Long.MAX_VALUE, timeIsUp)) {
             return true;
         }
+        for (Lane lane : lanes) {
+            if (!lane.foldThrough(tip().before().number(), timeIsUp)) {
+                return true;
+            }
+        }
+        remade.expire();
         store.postings.dropThrough(store.shelves.oldestCutBlock());
         return false;
     }
 
     /** Takes the events before that time. False if the time is up first, and a later call goes on from there. */
     boolean reach(long timeMs, BooleanSupplier timeIsUp) {
-        return reach(timeMs, timeIsUp, () -> false);
-    }
-
-    private boolean reach(long timeMs, BooleanSupplier timeIsUp, BooleanSupplier timeIsUpWithinBlock) {
-        while (tip().meter.mark().timeMs() < timeMs) {
+        while (tip().meter().mark().timeMs() < timeMs) {
             Draft draft = tip();
-            if (!foldThrough(draft.before.number() - (long) (MOST_DELAY * sizes.longestPeriod()), timeIsUp)) {
-                return false;
+            for (Lane lane : lanes) {
+                if (!lane.foldThrough(draft.before().number() - lane.mostDelay, timeIsUp)) {
+                    return false;
+                }
             }
-            Stop stop = fill(draft, timeMs, Long.MAX_VALUE, timeIsUpWithinBlock);
-            tipIsAtEnd = stop == Stop.NO_MORE_EVENTS;
-            if (stop != Stop.BLOCK_IS_FULL) {
-                return stop != Stop.TIME_IS_UP;
+            Draft.Stop stop = draft.fill(timeMs, () -> isFull(draft), timeIsUp);
+            tipIsAtEnd = stop == Draft.Stop.NO_MORE_EVENTS;
+            if (stop != Draft.Stop.BLOCK_IS_FULL) {
+                return stop != Draft.Stop.TIME_IS_UP;
             }
             endBlock(draft);
             if (timeIsUp.getAsBoolean()) {
@@ -121,48 +150,21 @@ final class Sums implements AutoCloseable {
         return tip;
     }
 
-    /** @param meter it is used if it has stopped at that block's end, since a new one must read the topology */
+    /** @param meter one that has stopped at that block's end, if there is any. A new one must read the topology. */
     private Draft draftAfter(Blocks.Block before, @Nullable Meter meter) {
         return new Draft(
                 before,
-                meter != null && meter.mark().equals(before.end()) ? meter : history.meterAfter(before.end(), recent),
-                new OpenBlock(before.number() + 1, store, history.chronology));
+                meter != null ? meter : history.meterAfter(before.end(), recent),
+                new OpenBlock(before.number() + 1, store, history.chronology),
+                history,
+                Math.min(PAGE_EVENTS, sizes.blockEvents()));
     }
 
-    /** @param lastSeq where the block has ended before, or {@link Long#MAX_VALUE} if its size is to end it */
-    private Stop fill(Draft draft, long timeMs, long lastSeq, BooleanSupplier timeIsUp) {
-        while (!isFull(draft, lastSeq)) {
-            List<Event> page = history.read(draft.meter.mark().seq(), Math.min(PAGE_EVENTS, sizes.blockEvents()));
-            if (page.isEmpty()) {
-                return Stop.NO_MORE_EVENTS;
-            }
-            for (Event event : page) {
-                if (event.concernsAQuery() && event.time().toEpochMilli() >= timeMs) {
-                    return Stop.TIME_IS_REACHED;
-                }
-                Posting posting = draft.meter.add(event);
-                if (posting != null) {
-                    draft.postings.add(posting);
-                }
-                if (isFull(draft, lastSeq)) {
-                    return Stop.BLOCK_IS_FULL;
-                }
-            }
-            if (timeIsUp.getAsBoolean()) {
-                return Stop.TIME_IS_UP;
-            }
-        }
-        return Stop.BLOCK_IS_FULL;
-    }
-
-    private boolean isFull(Draft draft, long lastSeq) {
-        if (lastSeq != Long.MAX_VALUE) {
-            return draft.meter.mark().seq() >= lastSeq;
-        }
-        long events = draft.meter.mark().seq() - draft.before.end().seq();
-        long wanted =
-                Math.min((long) EVENTS_PER_TENANT * draft.postings.tenants(), (long) MOST_GROWTH * sizes.blockEvents());
-        return events >= Math.max(sizes.blockEvents(), wanted) || draft.postings.bytes() >= sizes.blockBytes();
+    private boolean isFull(Draft draft) {
+        long events = draft.lastSeq() - draft.before().end().seq();
+        long wanted = Math.min(
+                (long) EVENTS_PER_TENANT * draft.postings().tenants(), (long) MOST_GROWTH * sizes.blockEvents());
+        return events >= Math.max(sizes.blockEvents(), wanted) || draft.postings().bytes() >= sizes.blockBytes();
     }
 
     /**
@@ -170,15 +172,15 @@ final class Sums implements AutoCloseable {
      * block are folded from the heap, so a cell with few accounts never stores a posting.
      */
     private void endBlock(Draft draft) {
-        OpenBlock postings = draft.postings;
-        Blocks.Block block = new Blocks.Block(postings.number, draft.meter.mark(), history.hash(draft.meter.mark()));
+        OpenBlock postings = draft.postings();
+        Blocks.Block block = new Blocks.Block(postings.number, draft.meter().mark(), history.hash(draft.meter().mark()));
         store.blocks.add(block, draft.newParents());
         postings.sites.store();
         postings.links.store();
         store.shelves.open(postings.shelves, block.number());
         store.tables.commit();
-        tip = draftAfter(block, draft.meter);
-        Map<Integer, Shelves.Cut> due = store.shelves.dueWith(block.number(), block.number() - 1);
+        tip = draftAfter(block, draft.meter());
+        Map<Integer, Shelves.Cut> due = store.shelves.dueWith(block.number(), cut -> cut.block() == block.number() - 1);
         new Fold(store, sizes, history.chronology, due, block.number(), postings.chunks()).advance(() -> false);
         if (store.shelves.oldestCutBlock() < block.number()) {
             store.postings.put(postings);
@@ -186,96 +188,49 @@ final class Sums implements AutoCloseable {
         }
     }
 
-    /** Makes the cuts that are due up to that block. False if the time is up first. */
-    private boolean foldThrough(long lastBlock, BooleanSupplier timeIsUp) {
-        while ((fold == null ? store.shelves.firstDueBlock() : fold.block()) <= lastBlock) {
-            if (fold == null) {
-                long block = store.shelves.firstDueBlock();
-                Map<Integer, Shelves.Cut> due = store.shelves.dueWith(block, 0);
-                long after = due.values().stream()
-                        .mapToLong(Shelves.Cut::block)
-                        .min()
-                        .orElseThrow();
-                if (!remake(after, block, timeIsUp)) {
-                    return false;
-                }
-                fold = new Fold(store, sizes, history.chronology, due, block, store.postings.between(after, block));
-            }
-            if (!fold.advance(timeIsUp)) {
-                return false;
-            }
-            fold = null;
-            store.postings.dropThrough(store.shelves.oldestCutBlock());
-        }
-        return true;
-    }
-
-    long blockBefore(long timeMs) {
-        return store.blocks.lastBefore(timeMs).number();
-    }
-
-    /** Sees that the postings are stored which those breakdowns need at the ends of those blocks. False if the time is up first. */
-    boolean prepare(List<Breakdown> breakdowns, List<Long> blocks, BooleanSupplier timeIsUp) {
-        List<Long> afters = new ArrayList<>();
-        for (long block : blocks) {
-            long after = breakdowns.stream()
-                    .mapToLong(by -> cutBlock(by, block))
-                    .min()
-                    .orElse(block);
-            store.postings.keepForReport(after, block);
-            afters.add(after);
-        }
-        for (int edge = 0; edge < blocks.size(); edge++) {
-            if (!remake(afters.get(edge), blocks.get(edge), timeIsUp)) {
-                return false;
-            }
-        }
-        return true;
-    }
-
-    private long cutBlock(Breakdown by, long block) {
-        return by.grouping() == Grouping.SITE || by.grouping() == Grouping.LINK
-                ? block
-                : store.shelves.cutBlock(by, block);
+    /** Sees that the postings are stored which those views need. False if the time is up first. */
+    boolean prepare(List<View> views, BooleanSupplier timeIsUp) {
+        views.forEach(view -> store.postings.keepForReport(view.cutBlock, view.edge.block().number()));
+        return views.stream().allMatch(view -> remake(view.cutBlock, view.edge.block().number(), timeIsUp));
     }
 
     private boolean remake(long after, long last, BooleanSupplier timeIsUp) {
         for (long block = after + 1; block <= last; block++) {
-            if (!store.postings.has(block)) {
-                Draft draft = draftAfter(store.blocks.numbered(block - 1), remaker);
-                remaker = draft.meter;
-                long lastSeq = store.blocks.numbered(block).end().seq();
-                if (fill(draft, Long.MAX_VALUE, lastSeq, () -> false) != Stop.BLOCK_IS_FULL) {
-                    throw new IllegalStateException("The history ends before event " + lastSeq + ".");
-                }
-                store.postings.put(draft.postings);
-                store.tables.commit();
-                if (timeIsUp.getAsBoolean()) {
-                    return false;
-                }
+            if (!store.postings.has(block) && (!remake(block, timeIsUp) || timeIsUp.getAsBoolean())) {
+                return false;
             }
         }
         return true;
     }
 
-    /** That time, or a later one, must just have been {@link #reach reached}. */
-    Edge edgeAt(long timeMs, boolean hasEnded) {
-        Draft draft = tip();
-        boolean isAtEnd = tipIsAtEnd;
-        if (draft.meter.mark().timeMs() >= timeMs) {
-            long lastSeq = draft.meter.mark().seq();
-            draft = draftAfter(store.blocks.lastBefore(timeMs), null);
-            fill(draft, timeMs, lastSeq, () -> false);
-            isAtEnd = false;
+    private boolean remake(long number, BooleanSupplier timeIsUp) {
+        Draft begun = remade.take(number);
+        Draft draft = begun != null ? begun : draftAfter(store.blocks.numbered(number - 1), null);
+        Blocks.Block block = store.blocks.numbered(number);
+        Draft.Stop stop = draft.fill(Long.MAX_VALUE, () -> draft.lastSeq() == block.end().seq(), timeIsUp);
+        if (stop == Draft.Stop.TIME_IS_UP) {
+            remade.put(number, draft);
+            return false;
+        } else if (stop != Draft.Stop.BLOCK_IS_FULL) {
+            throw new IllegalStateException("The history ends before event " + block.end().seq() + ".");
         }
-        return new Edge(
-                timeMs,
-                hasEnded && isAtEnd ? draft.meter.mark().timeMs() : timeMs,
-                draft.before,
-                draft.postings.chunks(),
-                draft.postings.sites.copy(),
-                draft.postings.links.copy(),
-                draft.newParents());
+        store.postings.put(draft.postings());
+        store.tables.commit();
+        remade.put(number + 1, draftAfter(block, draft.meter()));
+        return true;
+    }
+
+    /** That time, or a later one, must just have been {@link #reach reached}. Null if the time is up first. */
+    @Nullable
+    Edge edgeAt(long timeMs, boolean hasEnded, BooleanSupplier timeIsUp) {
+        long tipMs = tip().meter().mark().timeMs();
+        if (tipMs < timeMs) {
+            return tip().edge(timeMs, hasEnded && tipIsAtEnd ? tipMs : timeMs);
+        }
+        Draft begun = edges.take(timeMs);
+        Draft draft = begun != null ? begun : draftAfter(store.blocks.lastBefore(timeMs), null);
+        edges.put(timeMs, draft);
+        return draft.fill(timeMs, () -> false, timeIsUp) == Draft.Stop.TIME_IS_UP ? null : draft.edge(timeMs, timeMs);
     }
 
     List<Usage.Parents> parentsUpTo(Edge edge) {
@@ -284,67 +239,8 @@ final class Sums implements AutoCloseable {
         return all;
     }
 
-    /** It is good until postings are next dropped. */
     View view(Breakdown by, Edge edge) {
-        return new View(by, edge);
-    }
-
-    /** One breakdown's sheets at one edge. Those by site and by link are the null tenant's. */
-    final class View {
-        private final Breakdown by;
-        private final Edge edge;
-        private final long cutBlock;
-        private final List<Chunks> sinceCut;
-
-        private View(Breakdown by, Edge edge) {
-            this.by = by;
-            this.edge = edge;
-            cutBlock = cutBlock(by, edge.block().number());
-            sinceCut = List.of(store.postings.between(cutBlock, edge.block().number()), edge.since());
-        }
-
-        @Nullable
-        String tenantAfter(@Nullable String tenant) {
-            if (by.grouping() == Grouping.SITE || by.grouping() == Grouping.LINK) {
-                return null;
-            }
-            String next = store.sheets.tenantAfter(by, tenant);
-            for (Chunks chunks : sinceCut) {
-                next = Names.first(next, chunks.tenantAfter(tenant));
-            }
-            return next;
-        }
-
-        Sheet sheet(@Nullable String tenant) {
-            if (tenant == null) {
-                return switch (by.grouping()) {
-                    case SITE -> edge.sites();
-                    case LINK -> edge.links();
-                    default -> new Sheet(by.grouping());
-                };
-            }
-            SheetTable.Loaded loaded =
-                    store.sheets.load(by, tenant, cutBlock, edge.block().number());
-            for (Chunks chunks : sinceCut) {
-                for (int part = 0; part < chunks.parts(); part++) {
-                    chunks.read(tenant, part).forEach(chunk -> book(tenant, chunk, loaded));
-                }
-            }
-            return loaded.sheet;
-        }
-
-        private void book(String tenant, Chunks.Chunk chunk, SheetTable.Loaded loaded) {
-            int place = 0;
-            for (Posting posting : store.codec.read(tenant, chunk.postings(), key -> key.equals(by.labelKey()))) {
-                long position = SheetTable.position(chunk.block(), place++);
-                if (!by.grouping().isByLabel()) {
-                    loaded.book(position, posting, null, history.chronology);
-                }
-                for (Posting.Label label : posting.labels()) {
-                    loaded.book(position, posting, label.value(), history.chronology);
-                }
-            }
-        }
+        return new View(store, by, edge, history.chronology);
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.tollgate.server.usage;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Chronology;
@@ -19,6 +17,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -51,6 +50,8 @@ public final class UsageIndex implements AutoCloseable {
         List<Event> read(long after, int limit);
     }
 
+    private record Asked(long fromMs, long toMs, List<Breakdown> by) {}
+
     private final Path folder;
     private final Events history;
     private final Function<String, Event.@Nullable Admit> admissions;
@@ -63,8 +64,8 @@ public final class UsageIndex implements AutoCloseable {
     /** That by which the open sums were made. */
     private Chronology chronology = Chronology.NONE;
 
-    /** Kept until its last page is read, so that each page need not sum its edges again. */
-    private @Nullable Report unfinished;
+    /** Each is kept until its last page is read, so that each page need not sum its edges again. */
+    private final Lately<Asked, Report> unfinished;
 
     private final AtomicBoolean outdated = new AtomicBoolean();
     private volatile boolean closed;
@@ -104,6 +105,7 @@ public final class UsageIndex implements AutoCloseable {
         this.admissions = admissions;
         this.latestChronology = latestChronology;
         this.sizes = sizes;
+        unfinished = new Lately<>(sizes.keptForReports());
     }
 
     /** Keeps up in the background, whenever the replica has caught up with its cell. */
@@ -117,22 +119,18 @@ public final class UsageIndex implements AutoCloseable {
         long fromMs = ceilingMs(range.from());
         long toMs = Math.max(fromMs, Math.min(ceilingMs(range.to()), cursor == null ? Long.MAX_VALUE : cursor.toMs()));
         BooleanSupplier timeIsUp = after(patience);
+        Asked asked = new Asked(fromMs, toMs, range.breakdowns());
         try {
-            Report report = unfinished;
-            if (cursor == null
-                    || report == null
-                    || report.from().timeMs() != fromMs
-                    || report.to().timeMs() != toMs) {
-                unfinished = null;
-                report = report(fromMs, toMs, range.breakdowns(), timeIsUp);
-            } else if (!requireNonNull(sums).prepare(range.breakdowns(), report.blocks(), timeIsUp)) {
-                return null;
-            }
+            Report report = cursor == null ? null : unfinished.take(asked);
+            report = report != null ? report : report(asked, timeIsUp);
             if (report == null) {
                 return null;
             }
-            Usage.Page page = report.page(range.breakdowns(), range.limit(), cursor, timeIsUp);
-            unfinished = page.next() == null ? null : report;
+            Usage.Page page =
+                    report.prepare(timeIsUp) ? report.page(range.limit(), cursor, after(patience.dividedBy(2))) : null;
+            if (page == null || page.next() != null) {
+                unfinished.put(asked, report);
+            }
             return page;
         } catch (UncheckedIOException damage) {
             startAgain(damage.toString());
@@ -160,9 +158,10 @@ public final class UsageIndex implements AutoCloseable {
     }
 
     /** Null if the time is up first. */
-    private @Nullable Report report(long fromMs, long toMs, List<Breakdown> breakdowns, BooleanSupplier timeIsUp) {
+    private @Nullable Report report(Asked asked, BooleanSupplier timeIsUp) {
+        long toMs = asked.toMs;
         follow();
-        List<Long> edgesMs = new ArrayList<>(List.of(fromMs));
+        List<Long> edgesMs = new ArrayList<>(List.of(asked.fromMs));
         for (Period period : undatedPeriods()) {
             long startMs = Math.max(period.fromMs(), edgesMs.get(edgesMs.size() - 1));
             if (startMs < Math.min(period.toMs(), toMs)) {
@@ -171,18 +170,19 @@ public final class UsageIndex implements AutoCloseable {
         }
         edgesMs.add(toMs);
         Sums open = sums();
-        if (!open.reach(toMs, timeIsUp)
-                || !open.prepare(
-                        breakdowns, edgesMs.stream().map(open::blockBefore).toList(), timeIsUp)) {
+        if (!open.reach(toMs, timeIsUp)) {
             return null;
         }
         Map<Long, Edge> edges = new HashMap<>();
-        return new Report(
-                open,
-                edgesMs.stream()
-                        .map(edgeMs -> edges.computeIfAbsent(edgeMs, timeMs -> open.edgeAt(timeMs, hasEnded)))
-                        .toList(),
-                chronology);
+        for (long edgeMs : Set.copyOf(edgesMs)) {
+            // A later call would not find more edges than these still begun.
+            Edge edge = open.edgeAt(edgeMs, hasEnded, edgesMs.size() <= Lately.MOST ? timeIsUp : () -> closed);
+            if (edge == null) {
+                return null;
+            }
+            edges.put(edgeMs, edge);
+        }
+        return new Report(open, asked.by, edgesMs.stream().map(edges::get).toList(), chronology);
     }
 
     /** By their starts. A guess names only its events, of which a restored history may lack the last. */
@@ -248,7 +248,7 @@ public final class UsageIndex implements AutoCloseable {
     }
 
     private void closeSums() {
-        unfinished = null;
+        unfinished.clear();
         if (sums != null) {
             sums.close();
             sums = null;
@@ -282,6 +282,7 @@ public final class UsageIndex implements AutoCloseable {
     /** Does what the background would, without resting. Returns whether more is due after that long. */
     public synchronized boolean work(Duration time) {
         follow();
+        unfinished.expire();
         try {
             return sums().work(after(time));
         } catch (UncheckedIOException damage) {
