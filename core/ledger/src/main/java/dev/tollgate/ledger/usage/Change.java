@@ -43,8 +43,10 @@ public record Change(
         return of(Kind.REFUSE, reason, 0, Double.NaN, Double.NaN);
     }
 
-    static Change hold(@Nullable String resource, long thousandths) {
-        return of(Kind.HOLD, resource, thousandths, Double.NaN, Double.NaN);
+    static Change hold(String site, @Nullable String resource, long thousandths) {
+        return site.indexOf('>') < 0
+                ? new Change(Kind.HOLD, true, site, null, resource, thousandths, Double.NaN, Double.NaN)
+                : new Change(Kind.HOLD, true, null, site, resource, thousandths, Double.NaN, Double.NaN);
     }
 
     static Change grant(double coreS) {
@@ -82,13 +84,18 @@ public record Change(
         return new Change(kind, total, isLink ? site : place, isLink ? place : link, name, amount, first, second);
     }
 
-    void applyTo(Account account, Posting posting, Chronology chronology) {
+    void applyTo(Account account, boolean isOfPlace, Posting posting, Chronology chronology) {
         switch (kind) {
             case ADMIT -> account.admit();
             case REFUSE -> account.refuse(requireNonNull(name));
-            case HOLD ->
+            case HOLD -> {
+                long more = posting.holds() == Posting.Holds.FREED ? -amount : amount;
                 (name == null ? account : account.resource(name))
-                        .hold(posting.frees() ? -amount : amount, posting.leaseMs(), posting.timeMs(), chronology);
+                        .hold(more, posting.leaseMs(), posting.timeMs(), chronology);
+                if (isOfPlace && name == null && posting.holds() == Posting.Holds.TAKEN_AND_ADMITTED) {
+                    account.admit();
+                }
+            }
             case GRANT -> account.grant(first);
             case TRANSFER -> account.transfer(first, second);
             case MEASURE -> account.measure(amount);

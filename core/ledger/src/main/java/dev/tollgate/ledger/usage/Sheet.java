@@ -95,14 +95,21 @@ public final class Sheet {
             line = line(ownValues < MOST_VALUES ? value : null);
         }
         line.booked = true;
+        if (grouping == Grouping.TENANT || grouping == Grouping.LABEL) {
+            Account total = null;
+            for (Change change : posting.changes()) {
+                if (change.inTotal()) {
+                    total = total != null ? total : booked(line, null);
+                    change.applyTo(total, false, posting, chronology);
+                }
+            }
+            return;
+        }
+        boolean byLink = grouping == Grouping.LINK || grouping == Grouping.TENANT_LINK;
         for (Change change : posting.changes()) {
-            String place = switch (grouping) {
-                case TENANT, LABEL -> null;
-                case SITE, TENANT_SITE, LABEL_SITE -> change.site();
-                case LINK, TENANT_LINK -> change.link();
-            };
-            if (place != null || (change.inTotal() && (grouping == Grouping.TENANT || grouping == Grouping.LABEL))) {
-                change.applyTo(booked(line, place), posting, chronology);
+            String place = byLink ? change.link() : change.site();
+            if (place != null) {
+                change.applyTo(booked(line, place), true, posting, chronology);
             }
         }
     }

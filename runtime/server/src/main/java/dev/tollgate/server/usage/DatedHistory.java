@@ -18,7 +18,7 @@ final class DatedHistory {
      * Raise it when the meter counts differently, or the tables are laid out differently. The stored sums are then made
      * again, and also by an earlier release that a replica goes back to.
      */
-    private static final int RULES_VERSION = 6;
+    private static final int RULES_VERSION = 7;
 
     final Chronology chronology;
     private final UsageIndex.Events events;

@@ -18,11 +18,13 @@ import java.util.function.Predicate;
  * admission from the lease to the last hold, so that compression makes little of it.
  *
  * <pre>
- * posting = (ms since the last, frees) leaseMs labels change... END
+ * posting = (ms since the last, holds) leaseMs labels change... END
  * change  = (kind, which fields follow) fields
  * </pre>
  */
+@SuppressWarnings("EnumOrdinal")
 final class PostingCodec {
+    private static final Posting.Holds[] HOLDS = Posting.Holds.values();
     private static final Change.Kind[] KINDS = Change.Kind.values();
     private static final int END = 0;
     private static final int KIND_MASK = 7;
@@ -42,7 +44,7 @@ final class PostingCodec {
 
     /** @param lastMs the time of the chunk's posting before, or 0 */
     void write(Packer out, Posting posting, long lastMs) {
-        out.count((posting.timeMs() - lastMs) << 1 | (posting.frees() ? 1 : 0));
+        out.count((posting.timeMs() - lastMs) << 2 | posting.holds().ordinal());
         out.count(posting.leaseMs());
         writeLabels(out, posting.labels());
         writeChanges(out, posting.changes());
@@ -54,10 +56,10 @@ final class PostingCodec {
         long timeMs = 0;
         for (Unpacker in = new Unpacker(chunk, 0); in.hasMore(); ) {
             long head = in.count();
-            timeMs += head >> 1;
+            timeMs += head >> 2;
             long leaseMs = in.count();
             postings.add(
-                    new Posting(tenant, readLabels(in, wantedKeys), timeMs, leaseMs, (head & 1) == 1, readChanges(in)));
+                    new Posting(tenant, readLabels(in, wantedKeys), timeMs, leaseMs, HOLDS[(int) head & 3], readChanges(in)));
         }
         return postings;
     }
@@ -109,7 +111,6 @@ final class PostingCodec {
         return labels;
     }
 
-    @SuppressWarnings("EnumOrdinal")
     private void writeChanges(Packer out, List<Change> changes) {
         for (Change change : changes) {
             int head = (change.kind().ordinal() + 1)

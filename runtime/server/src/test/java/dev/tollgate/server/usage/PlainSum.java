@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** A report of a {@link RandomHistory}, by one pass over its events. It shares no code with the meter or the index. */
 final class PlainSum {
@@ -79,6 +80,11 @@ final class PlainSum {
                         admit.query(),
                         "reported_core_hours",
                         once * release.actual().coreS() / 3600);
+                List<Placement.Part> parts = admit.decision().placement().parts();
+                for (Placement.Part part : admit.decision().placement().paced() ? parts : List.<Placement.Part>of()) {
+                    double coreS = release.actual().coreS() / parts.size();
+                    at(admit.query(), part.site(), "reported_core_hours", once * coreS / 3600);
+                }
                 onLink(admit.query(), "a", "b", "measured_gb", once * 5000 / 1e9);
             }
         } else if (event instanceof Event.Spare spare && admissions.containsKey(spare.id())) {
@@ -92,8 +98,10 @@ final class PlainSum {
 
     private void admit(Query query, Placement placement, double once) {
         inTotal(query, "admitted", once);
-        placement.reserved().millicores().keySet().forEach(site -> at(query, site, "admitted", once));
-        placement.reserved().kbps().keySet().forEach(link -> at(query, link, "admitted", once));
+        placement.parts().stream()
+                .flatMap(part -> Stream.of(part.site(), String.join(">", part.route())))
+                .distinct()
+                .forEach(place -> at(query, place, "admitted", once));
         hold(query, placement, 1);
         for (Placement.Part part : placement.parts()) {
             if (part.route().size() > 1) {

@@ -118,7 +118,10 @@ final class RandomHistory implements UsageIndex.Events {
         Map<String, Map<String, Double>> resources =
                 random.nextInt(5) == 0 ? Map.of(parts.get(0).site(), Map.of("gpus", 1.5)) : Map.of();
         Query query = query("q" + seq, inputs);
-        Placement placement = new Placement(parts, new Placement.Reserved(millicores, kbps, resources), usd);
+        Placement.Reserved reserved = new Placement.Reserved(millicores, kbps, resources);
+        Placement placement = random.nextInt(6) > 0
+                ? new Placement(parts, reserved, usd)
+                : new Placement(parts, reserved.resourcesOnly(), usd, 0, null, new Placement.Preemptible(1, true));
         Event.Admit admit =
                 new Event.Admit(seq, time, query.id(), query, new Decision.Admission(query.id(), placement, 0, 1));
         admissions.put(admit.id(), admit);
