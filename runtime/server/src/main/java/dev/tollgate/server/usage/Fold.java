@@ -22,8 +22,8 @@ final class Fold {
     /** Storing an account costs as much as reading this many. */
     private static final int READS_PER_WRITE = 8;
 
-    /** A period that proves too short is made this many times as long. */
-    private static final int NEXT_GUESS = 4;
+    /** Each period is this many times the one before. Every period in use costs a pass over the postings, so there are few. */
+    private static final int NEXT_PERIOD = 4;
 
     /** A fold on a guess may be this share of its whole allowance ahead of its postings, since tenants differ. */
     private static final double SLACK = 1 / 16.0;
@@ -31,8 +31,8 @@ final class Fold {
     /** Sheets that are read back at more accounts than this for each posting had better be summed a few keys at a time. */
     private static final int MOST_READS_PER_BOOKING = 16;
 
-    /** The report by tenant is the usual one, and small. Its shelf is stored this many times as often. */
-    private static final int PLAIN_REPORT_FAVOUR = 4;
+    /** A query counts for many labels, so their shelves must be this many times as thrifty. */
+    private static final int THRIFT_OF_LABELS = 4;
 
     private static final List<Breakdown> BY_TENANT = List.of(
             new Breakdown(Grouping.TENANT, null),
@@ -221,7 +221,7 @@ final class Fold {
             Shelf shelf = open.shelf;
             shelf.cost += open.loaded.accountsToStore() + (double) open.loaded.accountsRead() / READS_PER_WRITE;
             if (due[shelf.number] != null && isTooSoon(shelf)) {
-                int period = Math.min(sizes.longestPeriod(), NEXT_GUESS * shelf.cut.period());
+                int period = Math.min(sizes.longestPeriod(), NEXT_PERIOD * shelf.cut.period());
                 store.shelves.put(shelf.number, new Shelves.Cut(shelf.cut.block(), period, true));
                 due[shelf.number] = null;
                 left.remove(shelf);
@@ -234,13 +234,12 @@ final class Fold {
 
     /** Only a fold shows how many accounts have changed. So it gives a shelf up as soon as they are clearly too many. */
     private boolean isTooSoon(Shelf shelf) {
-        double allowedEvents = shelf.cut.guessed() ? postings + SLACK * shelf.events : NEXT_GUESS * shelf.events;
+        double allowedEvents = shelf.cut.guessed() ? postings + SLACK * shelf.events : NEXT_PERIOD * shelf.events;
         return shelf.cut.period() < sizes.longestPeriod() && eventsWorth(shelf) > allowedEvents;
     }
 
     private double eventsWorth(Shelf shelf) {
-        boolean plain = shelf.number == Shelves.of(Grouping.TENANT, null);
-        return shelf.cost * sizes.eventsPerAccount() / (plain ? PLAIN_REPORT_FAVOUR : 1);
+        return shelf.cost * sizes.eventsPerAccount() * (shelf.number < Shelves.OF_TENANTS ? 1 : THRIFT_OF_LABELS);
     }
 
     /** The shortest in which as many events come as the accounts of this fold need. */
@@ -248,8 +247,8 @@ final class Fold {
         double blocks = eventsWorth(shelf) / shelf.events * (block - shelf.cut.block());
         int period = 1;
         while (period < blocks && period < sizes.longestPeriod()) {
-            period *= 2;
+            period *= NEXT_PERIOD;
         }
-        return period;
+        return Math.min(period, sizes.longestPeriod());
     }
 }

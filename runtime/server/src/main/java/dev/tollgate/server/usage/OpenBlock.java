@@ -63,9 +63,11 @@ final class OpenBlock {
         codec.write(chunk.bytes, posting, chunk.lastMs);
         bytes += chunk.bytes.size();
         chunk.lastMs = posting.timeMs();
-        for (Posting.Label label : posting.labels()) {
-            shelves.set(Shelves.of(Grouping.LABEL, label.key()));
-            shelves.set(Shelves.of(Grouping.LABEL_SITE, label.key()));
+        if (!(posting.labels() instanceof PostingCodec.PackedLabels)) { // Those have come before, with their admission.
+            for (Posting.Label label : posting.labels()) {
+                shelves.set(Shelves.of(Grouping.LABEL, label.key()));
+                shelves.set(Shelves.of(Grouping.LABEL_SITE, label.key()));
+            }
         }
         copy = null;
     }

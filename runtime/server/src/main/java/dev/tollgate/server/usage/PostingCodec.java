@@ -7,6 +7,7 @@ import dev.tollgate.formats.Unpacker;
 import dev.tollgate.ledger.usage.Change;
 import dev.tollgate.ledger.usage.Holding;
 import dev.tollgate.ledger.usage.Posting;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,7 @@ final class PostingCodec {
     private static final int SECOND = 1 << 9;
 
     private final Words words;
+    private final Packer scratch = new Packer();
 
     PostingCodec(Words words) {
         this.words = words;
@@ -66,7 +68,10 @@ final class PostingCodec {
 
     void write(Packer out, Holding holding) {
         out.text(holding.tenant());
-        writeLabels(out, holding.labels());
+        scratch.clear();
+        writeLabels(scratch, holding.labels());
+        out.count(scratch.size());
+        out.append(scratch);
         out.count(holding.leaseMs());
         writeChanges(out, holding.holds());
         out.count(holding.needs().size());
@@ -77,7 +82,7 @@ final class PostingCodec {
     }
 
     Holding readHolding(Unpacker in) {
-        return new Holding(in.text(), readLabels(in, key -> true), in.count(), readChanges(in), readNeeds(in));
+        return new Holding(in.text(), new PackedLabels(in.blob()), in.count(), readChanges(in), readNeeds(in));
     }
 
     private Map<String, Long> readNeeds(Unpacker in) {
@@ -89,7 +94,30 @@ final class PostingCodec {
         return needs;
     }
 
+    /** The labels of a holding are only copied into its postings, so they stay bytes. */
+    final class PackedLabels extends AbstractList<Posting.Label> {
+        private final byte[] bytes;
+
+        private PackedLabels(byte[] bytes) {
+            this.bytes = bytes;
+        }
+
+        @Override
+        public Posting.Label get(int index) {
+            return readLabels(new Unpacker(bytes, 0), key -> true).get(index);
+        }
+
+        @Override
+        public int size() {
+            return (int) new Unpacker(bytes, 0).count();
+        }
+    }
+
     private void writeLabels(Packer out, List<Posting.Label> labels) {
+        if (labels instanceof PackedLabels packed) {
+            out.append(packed.bytes, 0, packed.bytes.length);
+            return;
+        }
         out.count(labels.size());
         for (Posting.Label label : labels) {
             words.write(out, label.key());
@@ -99,7 +127,7 @@ final class PostingCodec {
 
     private List<Posting.Label> readLabels(Unpacker in, Predicate<String> wantedKeys) {
         int count = (int) in.count();
-        List<Posting.Label> labels = new ArrayList<>(count);
+        List<Posting.Label> labels = new ArrayList<>();
         for (; count > 0; count--) {
             String key = requireNonNull(words.read(in));
             if (wantedKeys.test(key)) {

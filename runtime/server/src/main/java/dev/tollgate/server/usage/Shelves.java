@@ -26,7 +26,7 @@ final class Shelves {
     /**
      * Every sheet of a shelf is stored with all its postings up to the end of that block.
      *
-     * @param period in blocks, until the next cut. It is a power of two, so that shelves come due together.
+     * @param period in blocks, until the next cut. Each divides the longer ones, so that shelves come due together.
      * @param guessed whether no fold has yet shown what the shelf's period should be
      */
     record Cut(long block, int period, boolean guessed) {

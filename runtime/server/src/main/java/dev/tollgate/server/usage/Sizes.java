@@ -7,7 +7,7 @@ import java.time.Duration;
  *
  * @param blockEvents the least in a block. A report reads the events of the blocks at its edges.
  * @param blockBytes of postings on the heap, at which a block ends all the same
- * @param eventsPerAccount a shelf is stored once there are this many events for each account that they changed. More saves
+ * @param eventsPerAccount a shelf by tenant is stored once there are this many events for each account that they changed. More saves
  *     disk, and makes a report with an old edge read more of the history.
  * @param longestPeriod in blocks, after which a shelf is stored all the same. It bounds that reading, and the postings on disk.
  * @param foldAccounts the most that a fold keeps on the heap, beyond a single sheet
@@ -27,7 +27,7 @@ record Sizes(
         return new Sizes(
                 blockEvents,
                 Math.min(16 << 20, heap / 128),
-                32,
+                12,
                 1024,
                 (int) Math.min(100_000, heap / 16_000),
                 (int) Math.min(128 << 20, heap / 48),

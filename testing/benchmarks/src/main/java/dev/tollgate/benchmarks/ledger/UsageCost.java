@@ -1,6 +1,5 @@
 package dev.tollgate.benchmarks.ledger;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.ledger.usage.UsageRow;
@@ -23,7 +22,6 @@ import dev.tollgate.replica.store.Identity;
 import dev.tollgate.server.usage.UsageIndex;
 import dev.tollgate.server.usage.UsageRange;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,7 +38,7 @@ import java.util.stream.Stream;
 /**
  * What the usage index costs, beside just decoding the history. A cell of 12 sites makes 5,000 decisions a second. Each query
  * runs at three sites for about a minute, and every third moves data. Its labels are drawn apart from each other, which is the
- * worst case. Arguments: FOLDER THOUSANDS_OF_DECISIONS TENANTS LABELS, {@code even} or {@code uneven} tenants and values, and
+ * worst case. It needs Linux. Arguments: FOLDER THOUSANDS_OF_DECISIONS TENANTS LABELS, {@code even} or {@code uneven} tenants and values, and
  * the breakdowns to report.
  */
 public final class UsageCost {
@@ -53,6 +51,7 @@ public final class UsageCost {
     private record Running(String id, long endMs) {}
 
     private final Random random = new Random(5);
+    private final ThreadTimes threads = new ThreadTimes();
     private final int decisions;
     private final int tenants;
     private final int labels;
@@ -83,14 +82,13 @@ public final class UsageCost {
             history.useSegments(new HistoryOwner(data.identity().cluster(), "all", 1));
             write(history, config);
             decode(history);
-            long startNanos = cpuNanos();
+            threads.each(decisions);
             decode(history);
-            print("decoding", startNanos, events);
-            startNanos = cpuNanos();
+            print("decoding", events);
             while (index.work(PATIENCE)) {
                 System.out.printf("  %d MB%n", bytes(folder.resolve("usage")) >> 20);
             }
-            print("summing", startNanos, folder.resolve("usage"));
+            print("summing", folder.resolve("usage"));
             for (String by : breakdowns) {
                 report(index, Breakdown.named(by), 0, 1);
                 report(index, Breakdown.named(by), 0.23, 0.61);
@@ -207,15 +205,10 @@ public final class UsageCost {
                 by, fromShare, toShare, rows, (System.nanoTime() - startNanos) / 1e9, slowestNanos / 1e9, digest);
     }
 
-    private void print(String what, long startNanos, Path folder) throws IOException {
+    private void print(String what, Path folder) throws IOException {
         System.out.printf(
-                "%s: %.1f µs of CPU and %.1f B of disk a decision%n",
-                what, (cpuNanos() - startNanos) / 1e3 / decisions, (double) bytes(folder) / decisions);
-    }
-
-    /** Of the whole process, with the collector and RocksDB's threads. */
-    private static long cpuNanos() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getProcessCpuTime();
+                "%s, for each decision: %.1f B of disk, %s%n",
+                what, (double) bytes(folder) / decisions, threads.each(decisions));
     }
 
     private static long bytes(Path folder) throws IOException {
