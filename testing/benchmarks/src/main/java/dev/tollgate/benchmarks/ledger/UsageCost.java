@@ -91,7 +91,8 @@ public final class UsageCost {
             print("summing", folder.resolve("usage"));
             for (String by : breakdowns) {
                 report(index, Breakdown.named(by), 0, 1);
-                report(index, Breakdown.named(by), 0.23, 0.61);
+                double shift = 0.01 * breakdowns.indexOf(by); // The index would remember an edge.
+                report(index, Breakdown.named(by), 0.23 + shift, 0.61 + shift);
             }
         }
     }
