@@ -37,11 +37,11 @@ final class DatedHistory {
         return events.read(after, limit).stream().map(chronology::correct).toList();
     }
 
-    Meter meterAfter(Meter.Mark start, Holding.Cache recent) {
+    Meter meterAfter(Meter.Mark start, Holding.Cache recent, LookUps lookUps) {
         Event.Amend topology = start.seq() == 0
                 ? null
                 : (Event.Amend) logged(start.topologySeq()).get(0);
-        return new Meter(start, topology, recent, this::admission, chronology);
+        return new Meter(start, topology, recent, lookUps::admission, chronology);
     }
 
     /** Of the history up to there, as it is dated and counted. */
@@ -62,7 +62,7 @@ final class DatedHistory {
                 Arrays.hashCode(Binary.encode(dating)));
     }
 
-    private Event.@Nullable Admit admission(String id) {
+    Event.@Nullable Admit admission(String id) {
         Event.Admit logged = admissions.apply(id);
         return logged == null ? null : (Event.Admit) chronology.correct(logged);
     }

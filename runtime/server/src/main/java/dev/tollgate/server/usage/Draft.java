@@ -9,6 +9,9 @@ import java.util.function.BooleanSupplier;
 
 /** A block that is being made from the history. It can go on after any stop, and after a read that has failed. */
 record Draft(Blocks.Block before, Meter meter, OpenBlock postings, DatedHistory history, int pageEvents) {
+    /** A page can take long, if its releases need look-ups in the archive. */
+    private static final int EVENTS_PER_CHECK = 50;
+
     enum Stop {
         TIME_IS_REACHED,
         BLOCK_IS_FULL,
@@ -27,6 +30,7 @@ record Draft(Blocks.Block before, Meter meter, OpenBlock postings, DatedHistory 
             if (page.isEmpty()) {
                 return Stop.NO_MORE_EVENTS;
             }
+            int taken = 0;
             for (Event event : page) {
                 if (event.concernsAQuery() && event.time().toEpochMilli() >= timeMs) {
                     return Stop.TIME_IS_REACHED;
@@ -37,6 +41,9 @@ record Draft(Blocks.Block before, Meter meter, OpenBlock postings, DatedHistory 
                 }
                 if (isFull.getAsBoolean()) {
                     return Stop.BLOCK_IS_FULL;
+                }
+                if (++taken % EVENTS_PER_CHECK == 0 && timeIsUp.getAsBoolean()) {
+                    return Stop.TIME_IS_UP;
                 }
             }
             if (timeIsUp.getAsBoolean()) {

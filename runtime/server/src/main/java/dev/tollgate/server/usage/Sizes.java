@@ -12,6 +12,7 @@ import java.time.Duration;
  * @param longestPeriod in blocks, after which a shelf is stored all the same. It bounds that reading, and the postings on disk.
  * @param foldAccounts the most that a fold keeps on the heap, beyond a single sheet
  * @param holdingsBytes of {@link RecentHoldings}
+ * @param stretchCost about what reading one of {@link LookUps}'s stretches takes
  * @param keptForReports how long postings stay after a report has needed them
  */
 record Sizes(
@@ -21,6 +22,7 @@ record Sizes(
         int longestPeriod,
         int foldAccounts,
         int holdingsBytes,
+        Duration stretchCost,
         Duration keptForReports) {
     static Sizes of(int blockEvents) {
         long heap = Runtime.getRuntime().maxMemory();
@@ -31,6 +33,7 @@ record Sizes(
                 1024,
                 (int) Math.min(100_000, heap / 16_000),
                 (int) Math.min(128 << 20, heap / 48),
+                Duration.ofMillis(15),
                 Duration.ofMinutes(1));
     }
 }

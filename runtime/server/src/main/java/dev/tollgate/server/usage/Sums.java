@@ -72,6 +72,7 @@ final class Sums implements AutoCloseable {
     private final DatedHistory history;
     private final Sizes sizes;
     private final RecentHoldings recent;
+    private final LookUps lookUps;
 
     /** The block after the last. */
     private @Nullable Draft tip;
@@ -92,6 +93,7 @@ final class Sums implements AutoCloseable {
         this.history = history;
         this.sizes = sizes;
         recent = new RecentHoldings(store.codec, sizes.holdingsBytes());
+        lookUps = new LookUps(history, recent, sizes);
         edges = new Lately<>(sizes.keptForReports());
         remade = new Lately<>(sizes.keptForReports());
         int longPeriod = sizes.longestPeriod() / 8;
@@ -154,7 +156,7 @@ final class Sums implements AutoCloseable {
     private Draft draftAfter(Blocks.Block before, @Nullable Meter meter) {
         return new Draft(
                 before,
-                meter != null ? meter : history.meterAfter(before.end(), recent),
+                meter != null ? meter : history.meterAfter(before.end(), recent, lookUps),
                 new OpenBlock(before.number() + 1, store, history.chronology),
                 history,
                 Math.min(PAGE_EVENTS, sizes.blockEvents()));

@@ -54,6 +54,7 @@ class UsageOracleTest {
                 pick(2, 16, 64),
                 pick(60, 1500, 100_000),
                 pick(1024, 1 << 20),
+                seed % 2 == 0 ? Duration.ZERO : AMPLE,
                 Duration.ZERO);
         open();
         while (history.events.size() < 6000) {

@@ -32,6 +32,7 @@ class UsageWorkTest {
     Path folder;
 
     private int lookUps;
+    private Duration stretchCost = AMPLE;
 
     /** Events up to this one cannot be read. */
     private long unreadableSeq;
@@ -95,8 +96,24 @@ class UsageWorkTest {
         }
     }
 
+    @Test
+    void lookUpsThatAreSlowBringTheirNeighboursAlong() {
+        history.grow(20 * BLOCK);
+        List<Integer> counts = new ArrayList<>();
+        for (Duration cost : List.of(AMPLE, AMPLE, Duration.ZERO)) {
+            stretchCost = cost;
+            lookUps = 0;
+            try (UsageIndex index = index(Duration.ZERO)) {
+                index.work(AMPLE);
+                rows(index, 0.45, AMPLE);
+            }
+            counts.add(lookUps);
+        }
+        assertThat(counts.get(2)).isPositive().isLessThan(counts.get(1) / 2);
+    }
+
     private UsageIndex index(Duration keptForReports) {
-        Sizes sizes = new Sizes(BLOCK, 1 << 20, 32, LONGEST_PERIOD, 100_000, 1 << 20, keptForReports);
+        Sizes sizes = new Sizes(BLOCK, 1 << 20, 32, LONGEST_PERIOD, 100_000, 1 << 20, stretchCost, keptForReports);
         UsageIndex.Events events = (after, limit) -> {
             if (after > 1 && after < unreadableSeq) {
                 throw new ArchiveException("The archive does not answer.", null);
