@@ -79,6 +79,7 @@ final class CellRoute {
     private final int cell;
     private final Replicas replicas;
     private final Map<Long, Call> calls = new ConcurrentHashMap<>();
+    private final AtomicLong gossipEpoch = new AtomicLong(Long.MIN_VALUE);
     private final AtomicLong lastCall = new AtomicLong();
     /** Added to a call's number, it tells the call from other nodes'. */
     private final long firstAsker = ThreadLocalRandom.current().nextLong();
@@ -212,6 +213,19 @@ final class CellRoute {
             sweep();
         } else {
             search();
+        }
+    }
+
+    /**
+     * Only a leader sends gossip, so that of a new epoch shows who leads. The last leader may go on taking messages without
+     * passing them on, as while it stops, and its successor would then take this node's cell for silent.
+     */
+    void gossipedBy(String replica, long epoch) {
+        if (gossipEpoch.getAndAccumulate(epoch, Math::max) < epoch
+                && !replica.equals(leader)
+                && replicas.names().contains(replica)) {
+            leader = replica;
+            sweep();
         }
     }
 

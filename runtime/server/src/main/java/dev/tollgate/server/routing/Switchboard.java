@@ -353,6 +353,7 @@ public final class Switchboard implements Agent.Network {
             WayBack back = (answer, left) -> from.send(addressing.answer(packet, answer), left);
             if (from.isDialled() || !turnsAwayAsACopy(packet, back)) {
                 noteReport(packet);
+                noteLeader(packet);
                 receive(packet.envelope(), back);
             }
             return;
@@ -395,6 +396,14 @@ public final class Switchboard implements Agent.Network {
             return true;
         }
         return false;
+    }
+
+    private void noteLeader(Packet packet) {
+        if (packet.envelope() instanceof Envelope.Tell tell
+                && tell.message() instanceof Message.Gossip gossip
+                && gossip.cell() < routes.size()) {
+            routes.get(gossip.cell()).gossipedBy(requireNonNull(packet.header()).from(), gossip.epoch());
+        }
     }
 
     private void noteReport(Packet packet) {
