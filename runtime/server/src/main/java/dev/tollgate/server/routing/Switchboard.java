@@ -399,10 +399,12 @@ public final class Switchboard implements Agent.Network {
     }
 
     private void noteLeader(Packet packet) {
-        if (packet.envelope() instanceof Envelope.Tell tell
+        Packet.Header header = packet.header();
+        if (header != null
+                && packet.envelope() instanceof Envelope.Tell tell
                 && tell.message() instanceof Message.Gossip gossip
                 && gossip.cell() < routes.size()) {
-            routes.get(gossip.cell()).gossipedBy(requireNonNull(packet.header()).from(), gossip.epoch());
+            routes.get(gossip.cell()).gossipedBy(header.from(), gossip.epoch());
         }
     }
 
