@@ -11,6 +11,9 @@ Each of those rests on what a packet, a wake-up or a stolen core costs on real m
 
 The last run asks two things that the stand-in did not show. Which refusals are `unreachable` while nothing is down? And how long does the loss of a leader's site now take, since queries for a silent site are no longer planned again?
 
+With [the mix](the-mix.md), three more. At what rate does the estate still decide every query, and what gives way first beyond it? Do the cures that [three cells showed](a-leaders-loss.md) for a leader's loss hold when 23 other cells borrow from the lost one? And do all four promises hold through that loss?
+Three cells cannot say: loans, probes and claims on spare all grow with the number of cells and sites.
+
 ## The last runs
 
 Both are of db2e5b9b, **once each,** by the [same method](#method), and H followed G on the same processes. Its speed paths are F's, so G against F shows how much one run differs from the next.
