@@ -1,5 +1,6 @@
 package dev.tollgate.benchmarks.scale;
 
+import dev.tollgate.model.Resource;
 import static dev.tollgate.benchmarks.scale.StandInSettings.MS;
 import static dev.tollgate.benchmarks.scale.StandInSettings.NEVER;
 import static dev.tollgate.benchmarks.scale.StandInSettings.S;
@@ -237,11 +238,17 @@ final class StandInCell implements Outbox, Tracer {
 
     private String kindOf(Entry entry) {
         if (entry instanceof Entry.Lent lent) {
-            return "loan of " + world.estate.resource(lent.resource()).kind();
+            return "loan of " + kindOf(world.estate.resource(lent.resource()));
         }
         return entry instanceof Entry.Returned returned
-                ? "loan of " + world.estate.resource(returned.resource()).kind()
+                ? "loan of " + kindOf(world.estate.resource(returned.resource()))
                 : entry.getClass().getSimpleName();
+    }
+
+    /** Tenants' limits and the sites' pools are told apart by how their names begin. */
+    private static String kindOf(Resource resource) {
+        int colon = resource.name().indexOf(':');
+        return colon < 0 ? resource.kind().toString() : resource.name().substring(0, colon);
     }
 
     @Override

@@ -1,5 +1,9 @@
 package dev.tollgate.benchmarks.scale;
 
+import java.util.HashSet;
+import java.util.Set;
+import dev.tollgate.model.Actual;
+import dev.tollgate.analysis.workload.Mix;
 import static dev.tollgate.benchmarks.scale.StandInSettings.FOUNDED;
 import static dev.tollgate.benchmarks.scale.StandInSettings.MS;
 import static dev.tollgate.benchmarks.scale.StandInSettings.NEVER;
@@ -42,12 +46,19 @@ final class StandInClients {
     private final SplittableRandom dice;
     private final Map<String, Tally.Life> undecided = new HashMap<>();
     private final StandInGroups groups;
+    private final StandInSpare spare;
 
     /** By ID, for the old leases that are being admitted: how long each had run when the traffic started. */
     private final Map<String, Long> ages = new HashMap<>();
 
     /** By ID, for the leases that join groups. */
     private final Map<String, Long> endings = new HashMap<>();
+
+    /** By ID, for the mix's queries that may be slowed: how long each takes at full speed. Floors are learned from that. */
+    private final Map<String, Actual> actuals = new HashMap<>();
+
+    /** The IDs that were completed for a replacement, until they would have ended by themselves. */
+    private final Set<String> replaced = new HashSet<>();
 
     private double merged = 1;
 
@@ -58,6 +69,7 @@ final class StandInClients {
         agenda = cell.agenda;
         tally = cell.tally;
         dice = new SplittableRandom(settings.seed + cell.index);
+        spare = new StandInSpare(cell);
         groups = new StandInGroups(cell, id -> renew(id, agenda.now, endings.getOrDefault(id, NEVER)));
     }
 
@@ -103,7 +115,7 @@ final class StandInClients {
             double leftS = line.runsS() - ageS;
             if (leftS > 0) {
                 ages.put(OLD + copy + query.id(), (long) (ageS * S));
-                submit(query.withId(OLD + copy + query.id()).withTenant(world.tenant(cell.index, dice)), leftS, null);
+                submit(ofSomeTenant(query.withId(OLD + copy + query.id())), leftS, null);
             }
         }
     }
@@ -112,15 +124,24 @@ final class StandInClients {
         TraceLine line = fresh.poll();
         if (line != null) {
             agenda.at(STARTED + (long) (line.atS() * S), () -> {
-                Tally.Life life = new Tally.Life(agenda.now);
-                undecided.put(line.query().id(), life);
-                tally.count("offered", 1);
-                Query query = line.query().withTenant(world.tenant(cell.index, dice));
+                Query query = ofSomeTenant(line.query());
                 double leaseS = Math.max(query.leaseS(), settings.longLeases ? Math.ceil(line.runsS()) : 0);
-                submit(query.withLeaseS(leaseS), line.runsS(), life);
+                submitTimed(query.withLeaseS(leaseS), line.runsS());
                 sendNext();
             });
         }
+    }
+
+    private Query ofSomeTenant(Query query) {
+        Query plain = query.withTenant(world.tenant(cell.index, dice));
+        return world.mix == null ? plain : world.mix.mixed(plain);
+    }
+
+    private void submitTimed(Query query, double runsS) {
+        Tally.Life life = new Tally.Life(agenda.now);
+        undecided.put(query.id(), life);
+        tally.count("offered", 1);
+        submit(query, runsS, life);
     }
 
     private void submit(Query query, double runsS, Tally.@Nullable Life life) {
@@ -155,21 +176,59 @@ final class StandInClients {
                 life.quickestProof = world.quickestProof(cell.index, placement);
                 tally.usd += placement.usd();
                 tally.admittedWork += query.cores() * runsS;
+                tally.count("admitted below full speed", placement.paced() ? 1 : 0);
             }
         }
         Long age = ages.remove(query.id());
-        if (decision instanceof Decision.Admission) {
+        if (decision instanceof Decision.Admission admission) {
             long since = Math.max(agenda.now, STARTED);
+            long endsAt = since + (long) (runsS * S);
             long renewIn = life == null ? dice.nextLong(renewalGap(query.id())) : RENEWAL_GAP;
             if (settings.groups && settings.renews) {
                 long joinsAt = since + RENEWAL_GAP - (age == null ? 0 : age);
-                holdInGroup(query.id(), joinsAt > since ? joinsAt : agenda.now, since + (long) (runsS * S));
+                holdInGroup(query.id(), joinsAt > since ? joinsAt : agenda.now, endsAt);
             } else {
-                hold(query.id(), since + renewIn, since + (long) (runsS * S));
+                hold(query.id(), since + renewIn, endsAt);
+            }
+            if (world.mix != null) {
+                runMixed(query, admission.placement(), world.mix.replacementOf(query), since, runsS, age);
             }
         } else {
             cell.history.forget(query.id());
         }
+    }
+
+    private void runMixed(
+            Query query,
+            Placement placement,
+            Mix.@Nullable Replacement replacement,
+            long since,
+            double leftS,
+            @Nullable Long age) {
+        double ageS = age == null ? 0 : (double) age / S;
+        if (query.mayBeSlowed()) {
+            actuals.put(query.id(), new Actual(null, null).withFullSpeedS(ageS + leftS));
+        }
+        if (query.replaces() != null) {
+            endReplaced(query.replaces());
+        }
+        double replacedInS = replacement == null ? -1 : replacement.afterShare() * (ageS + leftS) - ageS;
+        spare.run(query, placement, since, since + (long) ((replacedInS > 0 ? replacedInS : leftS) * S));
+        if (replacement != null && replacedInS > 0) {
+            agenda.at(since + (long) (replacedInS * S), () -> {
+                tally.count("replacements", 1);
+                submitTimed(replacement.query(), leftS - replacedInS);
+            });
+        }
+    }
+
+    /** Its holder has moved to the replacement. */
+    private void endReplaced(String id) {
+        actuals.remove(id);
+        replaced.add(id);
+        endings.remove(id);
+        groups.leave(id);
+        complete(id);
     }
 
     /** A merged lease is renewed as often as all its parts would be. */
@@ -179,9 +238,17 @@ final class StandInClients {
 
     private void hold(String id, long renewAt, long endsAt) {
         if ((endsAt <= renewAt || !settings.renews) && endsAt < settings.until) {
-            agenda.at(endsAt, () -> complete(id));
+            agenda.at(endsAt, () -> {
+                if (!replaced.remove(id)) {
+                    complete(id);
+                }
+            });
         } else if (renewAt < settings.until && settings.renews) {
-            agenda.at(renewAt, () -> renew(id, renewAt, endsAt));
+            agenda.at(renewAt, () -> {
+                if (!replaced.remove(id)) {
+                    renew(id, renewAt, endsAt);
+                }
+            });
         }
     }
 
@@ -189,11 +256,15 @@ final class StandInClients {
     private void holdInGroup(String id, long joinsAt, long endsAt) {
         if (joinsAt < Math.min(endsAt, settings.until)) {
             endings.put(id, endsAt);
-            agenda.at(joinsAt, () -> groups.join(id));
+            agenda.at(joinsAt, () -> {
+                if (!replaced.contains(id)) {
+                    groups.join(id);
+                }
+            });
         }
         if (endsAt < settings.until) {
             agenda.at(endsAt, () -> {
-                if (endings.remove(id) == null || groups.leave(id)) {
+                if (!replaced.remove(id) && (endings.remove(id) == null || groups.leave(id))) {
                     complete(id);
                 }
             });
@@ -201,11 +272,12 @@ final class StandInClients {
     }
 
     private void complete(String id) {
-        cell.ask(new Request.Complete(id, null), Phase.COMPLETIONS, answer -> {
+        cell.ask(new Request.Complete(id, actuals.get(id)), Phase.COMPLETIONS, answer -> {
             if (answer instanceof Answer.Recorded) {
+                actuals.remove(id);
                 cell.history.forget(id);
             } else {
-                hold(id, NEVER, agenda.now + RETRY_GAP);
+                agenda.at(agenda.now + RETRY_GAP, () -> complete(id));
             }
         });
     }
@@ -213,7 +285,7 @@ final class StandInClients {
     private void renew(String id, long dueAt, long endsAt) {
         cell.ask(new Request.Renew(id), Phase.RENEWALS, answer -> {
             if (answer instanceof Answer.Conflict) {
-                tally.count("leases lost", 1);
+                tally.count("leases lost", replaced.contains(id) ? 0 : 1);
                 return;
             }
             tally.renewalWaits.add(agenda.now - dueAt);

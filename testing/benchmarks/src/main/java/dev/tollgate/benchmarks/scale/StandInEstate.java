@@ -56,9 +56,19 @@ final class StandInEstate {
         mix = settings.mix ? new Mix(settings.seed) : null;
         if (mix != null) {
             topology = mix.mixed(topology, settings.tenants);
+            topology = topology.withTenants(
+                    topology.tenants().stream().map(this::withChosenFeatures).toList());
         }
         config = ClusterConfig.found(topology, layout).withClusterId("0123456789abcdef");
         estate = new Estate(config);
+    }
+
+    private TenantLimit withChosenFeatures(TenantLimit tenant) {
+        return tenant.toBuilder()
+                .weight(settings.weights ? tenant.weight() : null)
+                .guaranteedCores(settings.guarantees ? tenant.guaranteedCores() : Map.of())
+                .maxDailyCoreHours(settings.coreHours ? tenant.maxDailyCoreHours() : null)
+                .build();
     }
 
     private static List<Link> mesh(List<List<Site>> regions) {

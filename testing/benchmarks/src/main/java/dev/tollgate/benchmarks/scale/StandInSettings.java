@@ -35,6 +35,11 @@ final class StandInSettings {
     /** Whether the tenants and queries are those of the {@link dev.tollgate.analysis.workload.Mix}. */
     final boolean mix;
 
+    /** With 0, the mix's tenants go without that feature, which shows what it costs. */
+    final boolean weights;
+
+    final boolean guarantees;
+    final boolean coreHours;
     final String shape;
     /** The work offered, as a share of the estate's cores. */
     final double load;
@@ -103,6 +108,9 @@ final class StandInSettings {
         tenants = (int) number("tenants", 10_000);
         limits = number("limits", 1) > 0;
         mix = number("mix", 0) > 0;
+        weights = number("weights", 1) > 0;
+        guarantees = number("guarantees", 1) > 0;
+        coreHours = number("core_hours", 1) > 0;
         shape = unread.containsKey("shape") ? unread.remove("shape") : "day";
         load = number("load", 0.9);
         age = number("age", 35);
