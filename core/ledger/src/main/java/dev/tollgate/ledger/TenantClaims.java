@@ -72,7 +72,11 @@ public final class TenantClaims {
      * their rounding up does not count.
      */
     public static long millicores(Query query, Placement placement) {
-        long placed = Amounts.sum(placement.needs(query).millicores());
+        return millicores(query, placement.needs(query));
+    }
+
+    static long millicores(Query query, Placement.Reserved needs) {
+        long placed = Amounts.sum(needs.millicores());
         return NamedResources.areAskedBy(query) ? Math.min(placed, Amounts.roundedUp(query.cores() * 1000)) : placed;
     }
 
@@ -94,23 +98,12 @@ public final class TenantClaims {
 
     /** On the budget of each of the tenant's levels that has one. */
     public static Claims ofCoreHours(Estate estate, Tenant tenant, long millicoreS) {
-        Claims claims = Claims.NONE;
-        for (TenantLimit level : tenant.levels()) {
-            if (level.maxDailyCoreHours() != null) {
-                claims = claims.plus(claim(estate, CoreHours.budgetName(level.name()), millicoreS));
-            }
-        }
-        return claims;
+        return Claims.ofEach(estate.resourcesOf(tenant).coreHours(), millicoreS);
     }
 
     /** The names of the tenant's budgets of core-hours. */
     public static List<String> coreHourBudgets(Estate estate, String tenant) {
-        int[] budgets = ofCoreHours(estate, estate.tenants().of(tenant), 1).resources();
-        return budgets.length == 0
-                ? List.of()
-                : Arrays.stream(budgets)
-                        .mapToObj(budget -> estate.resource(budget).name())
-                        .toList();
+        return estate.resourcesOf(estate.tenants().of(tenant)).coreHourNames();
     }
 
     /** The planned bill, on each budget of each of the tenant's levels. */
@@ -119,15 +112,7 @@ public final class TenantClaims {
     }
 
     public static Claims ofBill(Estate estate, Tenant tenant, long microUsd) {
-        Claims claims = Claims.NONE;
-        for (TenantLimit level : tenant.levels()) {
-            for (BillingPeriod period : BillingPeriod.values()) {
-                if (period.capOf(level) != null) {
-                    claims = claims.plus(claim(estate, period.budgetName(level.name()), microUsd));
-                }
-            }
-        }
-        return claims;
+        return Claims.ofEach(estate.resourcesOf(tenant).dollars(), microUsd);
     }
 
     private static Claims claim(Estate estate, String resource, long amount) {

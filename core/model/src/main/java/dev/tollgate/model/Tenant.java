@@ -11,14 +11,20 @@ import org.jspecify.annotations.Nullable;
 /** A tenant's place in a {@link TenantTree}. */
 public final class Tenant {
     /** Stands for a tenant that is not listed, where the topology has no {@link TenantLimit#OTHERS}. */
-    static final Tenant UNLISTED = new Tenant(TenantLimit.NONE, null);
+    static final Tenant UNLISTED = new Tenant(TenantLimit.NONE, null, Estate.NONE);
+
+    /** Counted from 0 in its tree. */
+    final int number;
 
     private final TenantLimit rules;
     private final @Nullable Tenant parent;
     private final List<TenantLimit> levels;
+    private final boolean hasGuarantees;
     private final List<Tenant> children = new ArrayList<>();
 
-    Tenant(TenantLimit own, @Nullable Tenant parent) {
+    Tenant(TenantLimit own, @Nullable Tenant parent, int number) {
+        this.number = number;
+        hasGuarantees = !own.guaranteedCores().isEmpty() || (parent != null && parent.hasGuarantees);
         this.parent = parent;
         rules = parent == null ? own : inherit(own, parent.rules);
         levels = parent == null
@@ -54,7 +60,7 @@ public final class Tenant {
 
     /** Whether any of its levels has guaranteed cores. */
     public boolean hasGuarantees() {
-        return !rules.guaranteedCores().isEmpty() || (parent != null && parent.hasGuarantees());
+        return hasGuarantees;
     }
 
     /** The names of the guaranteed pools that it may use at the site, in the order in which it uses them: its own first. */

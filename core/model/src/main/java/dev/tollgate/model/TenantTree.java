@@ -113,7 +113,8 @@ public final class TenantTree {
         Tenant tenant = byName.get(limit.name());
         if (tenant == null) {
             TenantLimit parent = listed.get(limit.parent());
-            tenant = new Tenant(limit, parent == null ? null : place(parent, listed));
+            Tenant above = parent == null ? null : place(parent, listed);
+            tenant = new Tenant(limit, above, byName.size());
             byName.put(limit.name(), tenant);
         }
         return tenant;

@@ -1,5 +1,7 @@
 package dev.tollgate.admission.scheduling;
 
+import java.util.Arrays;
+import dev.tollgate.model.TenantResources;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.Room;
 import dev.tollgate.model.BillingPeriod;
@@ -13,19 +15,14 @@ import java.util.function.ToLongFunction;
 /** The limits of a tenant's levels whose use depends on the placement: bandwidth quotas and budgets. */
 record TenantLimits(List<ResourceState> bandwidth, List<ResourceState> budgets) {
     static TenantLimits of(Tenant tenant, Room room) {
-        List<ResourceState> bandwidth = new ArrayList<>();
-        List<ResourceState> budgets = new ArrayList<>();
-        for (TenantLimit level : tenant.levels()) {
-            if (level.maxGbps() != null) {
-                bandwidth.add(room.named(Resource.bandwidthQuotaName(level.name())));
-            }
-            for (BillingPeriod period : BillingPeriod.values()) {
-                if (period.capOf(level) != null) {
-                    budgets.add(room.named(period.budgetName(level.name())));
-                }
-            }
-        }
-        return new TenantLimits(bandwidth, budgets);
+        TenantResources limits = room.estate().resourcesOf(tenant);
+        return new TenantLimits(statesOf(limits.bandwidth(), room), statesOf(limits.dollars(), room));
+    }
+
+    private static List<ResourceState> statesOf(int[] resources, Room room) {
+        ResourceState[] states = new ResourceState[resources.length];
+        Arrays.setAll(states, place -> room.get(resources[place]));
+        return Arrays.asList(states);
     }
 
     boolean isEmpty() {
