@@ -1,5 +1,6 @@
 package dev.tollgate.admission.state;
 
+import org.jspecify.annotations.Nullable;
 import dev.tollgate.ledger.LedgerView;
 import java.util.HashMap;
 import java.util.List;
@@ -10,15 +11,15 @@ public final class FrozenRoom implements Room {
     private final LedgerView ledger;
     private final ResourceState[] states;
     private final long[] aboveFloors;
-    private final Map<Integer, List<ResourceState>> pools = new HashMap<>();
+
+    /** By site, worked out on demand. Threads that race here write the same figure. */
+    private final @Nullable Long[] overdrafts;
 
     public FrozenRoom(ResourceStates live) {
         ledger = live.ledger();
         states = live.freeze();
         aboveFloors = live.spareDemand().totals();
-        live.pools()
-                .forEach((site, ofSite) -> pools.put(
-                        site, ofSite.stream().map(pool -> states[pool.index]).toList()));
+        overdrafts = new Long[live.estate().siteCount()];
     }
 
     @Override
@@ -38,7 +39,17 @@ public final class FrozenRoom implements Room {
 
     @Override
     public List<ResourceState> poolsOf(ResourceState site) {
-        return pools.getOrDefault(site.index, List.of());
+        return Copies.of(site.pools, this);
+    }
+
+    @Override
+    public long overdraftOf(ResourceState site) {
+        Long known = overdrafts[site.resource().from()];
+        if (known == null) {
+            known = Room.super.overdraftOf(site);
+            overdrafts[site.resource().from()] = known;
+        }
+        return known;
     }
 
     @Override

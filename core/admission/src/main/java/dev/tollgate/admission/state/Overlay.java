@@ -81,19 +81,7 @@ final class Overlay implements Room {
 
     @Override
     public List<ResourceState> poolsOf(ResourceState site) {
-        List<ResourceState> pools = base.poolsOf(site);
-        // A site may have thousands, and most callers read only the first.
-        return new AbstractList<>() {
-            @Override
-            public ResourceState get(int place) {
-                return Overlay.this.get(pools.get(place).index);
-            }
-
-            @Override
-            public int size() {
-                return pools.size();
-            }
-        };
+        return Copies.of(site.pools, this);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.tollgate.admission.state;
 
+import java.util.List;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Resource;
 import java.util.BitSet;
@@ -29,6 +30,9 @@ public final class ResourceState implements Cloneable {
     private @Nullable BitSet changedPools;
 
     private int placeAmongPools;
+
+    /** Of a site with guarantees, its shared pool and then the guarantees. In a copy too they are the originals. */
+    List<ResourceState> pools = List.of();
 
     // From the ledger.
     private Resource resource;

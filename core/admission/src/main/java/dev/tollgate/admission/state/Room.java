@@ -66,6 +66,17 @@ public interface Room extends AvailableCapacity {
         return idle;
     }
 
+    /** The site's {@link Overdraft}, by what is said to be in use. */
+    default long overdraftOf(ResourceState site) {
+        long uncovered = site.used();
+        List<ResourceState> pools = poolsOf(site);
+        for (int place = 0; uncovered > 0 && place < pools.size(); place++) {
+            ResourceState pool = pools.get(place);
+            uncovered -= Math.min(pool.capacity(), pool.used());
+        }
+        return Math.max(0, uncovered);
+    }
+
     /** As if those claims had been released. */
     default Room without(Claims claims) {
         return Overlay.of(this, claims, ResourceState::copyWithout);
