@@ -40,7 +40,7 @@ final class AttemptPlanner {
     /** A query with a deadline falls back on spare capacity if it was refused its floor. A preemptible one has nothing else. */
     Plan withSpare(Plan atFloor, Attempt attempt, Room room) {
         if (attempt.preemptible) {
-            return spare.withTerms(onSpare(attempt, room), attempt);
+            return spare.withTerms(draftedOrOnSpare(atFloor, attempt, room), attempt);
         }
         Plan reserving = aroundRigidWork(atFloor, attempt, room);
         Urgency urgency = attempt.urgency;
@@ -66,6 +66,11 @@ final class AttemptPlanner {
         return around.verdict() instanceof Verdict.Place ? around : plan;
     }
 
+    private Plan draftedOrOnSpare(Plan atFloor, Attempt attempt, Room room) {
+        Plan drafted = atFloor.onSpare();
+        return drafted != null ? drafted : onSpare(attempt, room);
+    }
+
     /** A replacement that no longer fits where its query runs, as at a draining site, may still shrink there. */
     private Plan onSpare(Attempt attempt, Room room) {
         Plan anywhere =
@@ -88,7 +93,7 @@ final class AttemptPlanner {
             return atFloor;
         }
         countAsRefused(attempt, refuse.rejection());
-        Plan onSpare = onSpare(attempt, room);
+        Plan onSpare = draftedOrOnSpare(atFloor, attempt, room);
         boolean floorMayCome = refuse.rejection().retryable() && !urgency.isTooLateForAFloor(time.now());
         return onSpare.verdict() instanceof Verdict.Refuse && floorMayCome ? atFloor : onSpare;
     }

@@ -283,6 +283,8 @@ public final class PlanningTurns {
      */
     private boolean mayBeOutdated(Attempt attempt, Plan draft) {
         return draft.verdict() instanceof Verdict.Refuse refuse
+                && draft.onSpare() == null
+                && !attempt.preemptible
                 && !(waitingRoom.recoveries() == recoveriesWhenDrafted
                         && waitingRoom.awaitsOnlyAnEcho(attempt, refuse.rejection()))
                 && (timeouts.finalAt(attempt, refuse.rejection()) > time.now()
