@@ -1,5 +1,6 @@
 package dev.tollgate.admission.state;
 
+import dev.tollgate.placement.AvailableCapacity;
 import org.jspecify.annotations.Nullable;
 import dev.tollgate.ledger.LedgerView;
 import java.util.HashMap;
@@ -10,7 +11,7 @@ import java.util.Map;
 public final class FrozenRoom implements Room {
     private final LedgerView ledger;
     private final ResourceState[] states;
-    private final long[] aboveFloors;
+    private final FrozenDemand demand;
 
     /** By site, worked out on demand. Threads that race here write the same figure. */
     private final @Nullable Long[] overdrafts;
@@ -18,7 +19,7 @@ public final class FrozenRoom implements Room {
     public FrozenRoom(ResourceStates live) {
         ledger = live.ledger();
         states = live.freeze();
-        aboveFloors = live.spareDemand().totals();
+        demand = live.spareDemand().freeze();
         overdrafts = new Long[live.estate().siteCount()];
     }
 
@@ -54,11 +55,18 @@ public final class FrozenRoom implements Room {
 
     @Override
     public long aboveFloors(int resource) {
-        return resource < aboveFloors.length ? aboveFloors[resource] : 0;
+        return demand.total(resource);
+    }
+
+    /** The spare that better ranks leave. Unlike {@link UnpricedRoom#atRank}, it has nothing of a tenant's rights. */
+    public AvailableCapacity spareAtRank(AvailableCapacity limited, double rank) {
+        return new UnpricedRoom(
+                limited,
+                resource -> capacity(resource) - states[resource].idle() + demand.takenBefore(resource, rank));
     }
 
     @Override
     public SpareDemand spareDemand() {
-        throw new UnsupportedOperationException("Spare capacity is planned on the leader's own thread.");
+        throw new UnsupportedOperationException("Tenants' rights to spare are known only on the leader's own thread.");
     }
 }

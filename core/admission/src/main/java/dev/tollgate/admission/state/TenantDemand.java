@@ -16,8 +16,13 @@ final class TenantDemand {
     /** The other cells' queries count as one tenant of this name. */
     private static final String OTHER_CELLS = "";
 
+    private static final int FEW_CHANGES = 16;
+
     private final Map<String, Long> byTenant = new HashMap<>();
     private long total;
+
+    /** Most resources are seldom asked about. Their trees are dropped once keeping them has cost as much as making them anew. */
+    private long changesUnasked;
 
     // Each tree is made when it is first asked, and again after an edit of the topology.
     private @Nullable WantTree weighted;
@@ -31,6 +36,10 @@ final class TenantDemand {
     void add(String tenant, long amount) {
         total += amount;
         byTenant.merge(tenant, amount, (had, more) -> had + more == 0 ? null : had + more);
+        if (++changesUnasked > byTenant.size() + FEW_CHANGES) {
+            weighted = null;
+            lending = null;
+        }
         if (weighted != null) {
             weighted.addWanted(tenant, amount);
         }
@@ -41,6 +50,7 @@ final class TenantDemand {
 
     /** What the tenant would get of that much spare whatever its rank, beyond what it wants already. */
     long fairPartLeft(String tenant, long spare, long wantedInAllCells, TenantTree tree) {
+        changesUnasked = 0;
         if (!tree.hasWeights()) {
             weighted = null;
             int rivals = 1 + byTenant.size() - (byTenant.containsKey(tenant) ? 1 : 0);
