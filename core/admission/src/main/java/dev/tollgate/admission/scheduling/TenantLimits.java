@@ -14,6 +14,8 @@ import java.util.function.ToLongFunction;
 
 /** The limits of a tenant's levels whose use depends on the placement: bandwidth quotas and budgets. */
 record TenantLimits(List<ResourceState> bandwidth, List<ResourceState> budgets) {
+    static final TenantLimits NONE = new TenantLimits(List.of(), List.of());
+
     static TenantLimits of(Tenant tenant, Room room) {
         TenantResources limits = room.estate().resourcesOf(tenant);
         return new TenantLimits(statesOf(limits.bandwidth(), room), statesOf(limits.dollars(), room));

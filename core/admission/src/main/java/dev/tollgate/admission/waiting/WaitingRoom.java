@@ -95,6 +95,16 @@ public final class WaitingRoom {
         return lent.size() == 0 ? kept : kept.map((resource, amount) -> lent.amountOf(resource) > 0 ? 0 : amount);
     }
 
+    /** Whether {@link #keptFrom} names any of those resources. */
+    public boolean keepsAnyOf(Claims claims, Attempt attempt, Claims lent) {
+        for (int resource : claims.resources()) {
+            if (owed.keptFrom(attempt, states.get(resource)) > 0 && lent.amountOf(resource) == 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /**
      * Asks for room to be held for a refused query, if that helps.
      *

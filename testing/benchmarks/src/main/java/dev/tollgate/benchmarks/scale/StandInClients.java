@@ -134,7 +134,9 @@ final class StandInClients {
 
     private Query ofSomeTenant(Query query) {
         Query plain = query.withTenant(world.tenant(cell.index, dice));
-        return world.mix == null ? plain : world.mix.mixed(plain);
+        Query mixed = world.mix == null ? plain : world.mix.mixed(plain);
+        boolean waits = settings.maxWaitS > 0 && mixed.mayBeSlowed() && agenda.now >= STARTED;
+        return waits ? mixed.withMaxWaitS(settings.maxWaitS) : mixed;
     }
 
     private void submitTimed(Query query, double runsS) {

@@ -40,6 +40,9 @@ final class StandInSettings {
 
     final boolean guarantees;
     final boolean coreHours;
+    /** For how long the mix's queries that may run on spare wait for it. */
+    final double maxWaitS;
+
     final String shape;
     /** The work offered, as a share of the estate's cores. */
     final double load;
@@ -111,6 +114,7 @@ final class StandInSettings {
         weights = number("weights", 1) > 0;
         guarantees = number("guarantees", 1) > 0;
         coreHours = number("core_hours", 1) > 0;
+        maxWaitS = number("max_wait_s", 0);
         shape = unread.containsKey("shape") ? unread.remove("shape") : "day";
         load = number("load", 0.9);
         age = number("age", 35);
