@@ -1,5 +1,7 @@
 package dev.tollgate.ledger;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.BillingPeriod;
@@ -265,20 +267,25 @@ public final class CoreHourTabs {
     }
 
     Outcome count(Entry.CountCoreHours count, long timeMs) {
-        arrears.owed().forEach((name, owed) -> pay(name, owed, count.paid(), timeMs));
+        Map<Integer, Long> offered = new HashMap<>();
+        for (int claim = 0; claim < count.paid().size(); claim++) {
+            offered.putIfAbsent(count.paid().resources()[claim], count.paid().amounts()[claim]);
+        }
+        arrears.owed().forEach((name, owed) -> pay(name, owed, offered, timeMs));
+        Set<Integer> spent = new HashSet<>(count.spent());
         for (int counted = 0;
                 counted < MOST_COUNTED_AT_ONCE
                         && !byDue.isEmpty()
                         && !byDue.first().dueAt().isAfter(leases.runTime());
                 counted++) {
-            recount(requireNonNull(takeCharged(byDue.first().id())), count.spent());
+            recount(requireNonNull(takeCharged(byDue.first().id())), spent);
         }
         return Accounts.DONE;
     }
 
-    private void pay(String name, long owed, Claims offered, long timeMs) {
+    private void pay(String name, long owed, Map<Integer, Long> offered, long timeMs) {
         int budget = accounts.estate().resourceIndex(name);
-        long amount = Math.min(owed, offered.amountOf(budget));
+        long amount = Math.min(owed, offered.getOrDefault(budget, 0L));
         if (isLifted(name)) {
             arrears.pay(name, owed, leases.runTime());
         } else if (amount > 0 && accounts.obstacle(Claims.of(budget, amount), Claims.NONE) == null) {
@@ -287,7 +294,7 @@ public final class CoreHourTabs {
         }
     }
 
-    private void recount(Tab charged, List<Integer> spent) {
+    private void recount(Tab charged, Set<Integer> spent) {
         Tab tab = covered(charged);
         if (tab.budgets().stream().anyMatch(this::isLifted)) {
             // If it came back it would be a new budget, which counts only later admissions.
@@ -310,7 +317,7 @@ public final class CoreHourTabs {
     }
 
     /** The budget that stops it, if it has used all that it has paid. */
-    private @Nullable String spentOf(Tab tab, List<Integer> spent) {
+    private @Nullable String spentOf(Tab tab, Set<Integer> spent) {
         long leftMs = tab.cover().until().msSince(leases.runTime());
         if (tab.prepaid().left() > 0 || leftMs > CoreHours.CREDIT_MS) {
             return null;

@@ -1,5 +1,6 @@
 package dev.tollgate.pricing;
 
+import org.jspecify.annotations.Nullable;
 import dev.tollgate.model.Estate;
 import java.util.Arrays;
 import java.util.Collection;
@@ -65,6 +66,9 @@ final class Peaks {
     private final Tuning tuning;
     private final int classes;
     private final Map<Integer, Demand> byResource = new TreeMap<>();
+    /** The same, for the look-ups of each admission. */
+    private @Nullable Demand[] byIndex = {};
+
     private Sums[] sums = {};
     private double observedS;
 
@@ -183,7 +187,16 @@ final class Peaks {
     }
 
     private Demand demandAt(int resource) {
-        return byResource.computeIfAbsent(resource, unused -> new Demand(classes));
+        if (resource >= byIndex.length) {
+            byIndex = Arrays.copyOf(byIndex, 2 * resource + 1);
+        }
+        Demand demand = byIndex[resource];
+        if (demand == null) {
+            demand = new Demand(classes);
+            byIndex[resource] = demand;
+            byResource.put(resource, demand);
+        }
+        return demand;
     }
 
     private int endOf(double[] steps, int step) {

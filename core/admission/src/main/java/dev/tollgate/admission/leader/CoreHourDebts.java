@@ -96,10 +96,12 @@ final class CoreHourDebts {
     }
 
     private void count(long now) {
-        Claims paid = Claims.NONE;
-        for (Map.Entry<ResourceState, Booked> debt : booked.entrySet()) {
-            paid = paid.plus(Claims.of(debt.getKey().index, debt.getValue().earmarked));
-        }
+        List<Map.Entry<ResourceState, Booked>> payable = booked.entrySet().stream()
+                .filter(debt -> debt.getValue().earmarked > 0)
+                .toList();
+        Claims paid = new Claims(
+                payable.stream().mapToInt(debt -> debt.getKey().index).toArray(),
+                payable.stream().mapToLong(debt -> debt.getValue().earmarked).toArray());
         if (paid.size() == 0 && !isCountDue()) {
             return;
         }

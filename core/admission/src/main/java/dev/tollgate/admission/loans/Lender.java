@@ -83,18 +83,22 @@ final class Lender {
             resource.touch();
             recount(resource);
             if (resource.rule.isPool() && states.siteOf(resource).owned) {
-                recount(states.siteOf(resource));
+                // A loan's use of a site depends on its use of the pools.
+                ResourceState site = states.siteOf(resource);
+                loan.countIn(lendings.get(site.line), site);
+                recount(site);
             }
         }
     }
 
     void recount(ResourceState resource) {
         Lending lending = lendings.get(resource.line);
-        // A loan's use of a site depends on its use of the pools.
+        if (lending.recountsAll) {
+            loans.forEach(loan -> loan.countIn(lending, resource));
+        }
         if (lending.recountsAll || !states.poolsOf(resource).isEmpty()) {
             lending.recountsAll = false;
             lending.settlesAll = true;
-            loans.forEach(loan -> loan.countIn(lending, resource));
             offers.changedForAll(resource);
         }
         resource.setLent(lending.lent, resource.withheld() + lending.used, lending.tentative);
