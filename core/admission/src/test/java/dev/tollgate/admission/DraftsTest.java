@@ -8,6 +8,7 @@ import dev.tollgate.admission.attempts.Bulk;
 import dev.tollgate.admission.attempts.Urgency;
 import dev.tollgate.admission.scheduling.Drafts;
 import dev.tollgate.admission.scheduling.Intake;
+import dev.tollgate.admission.scheduling.Plan;
 import dev.tollgate.admission.state.LeaderContext;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.ledger.Batch;
@@ -17,23 +18,30 @@ import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Site;
+import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.placement.Verdict;
 import dev.tollgate.pricing.Policies;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** A site of 1,000 cores beside a far larger one, with the real planner on real threads. */
+/** A site of 1,000 cores beside a far larger one that has a guarantee, with the real planner on real threads. */
 class DraftsTest implements Outbox {
     private static final Topology TOPOLOGY = new Topology(
             List.of(new Site("ams", "eu", 100, 10), new Site("fra", "eu", 10_000, 10)),
             List.of(new Link("ams", "fra", 1, 0.01, 8)),
-            List.of());
+            List.of(
+                    TenantLimit.named("limited").maxCores(100.0).build(),
+                    TenantLimit.named("guaranteed")
+                            .guaranteedCores(Map.of("fra", 1.0))
+                            .build()));
 
     private final Ledger ledger = new Ledger(Snapshot.founding(ClusterConfig.found(TOPOLOGY), 0), new MemoryHistory());
     private final LeaderContext context =
@@ -92,7 +100,76 @@ class DraftsTest implements Outbox {
                         false))
                 .toList();
         assertThat(drafts.make(due, Intake.TURN)).isTrue();
+        assertThat(drafts.standing(1).verdict()).isInstanceOf(Verdict.Refuse.class);
+        assertThat(placementOf(drafts.standing(1).onSpare()).floor()).isZero();
+    }
+
+    @Test
+    void aDraftOnSpareHoldsOnlyWhileSpareReachesIt() {
+        context.states().named("fra").setReachable(false);
+        drafts.make(preemptible(60), Intake.TURN);
+        assertThat(placementOf(drafts.standing(1).onSpare()).floor()).isZero();
+
+        runOnSpareAtAms("rigid", 1000, false);
+        assertThat(drafts.standing(1).onSpare()).isNull();
+    }
+
+    @Test
+    void theLeaderAddsTheTenantsFairPartToWhatADraftFoundByRank() {
+        context.states().named("fra").setReachable(false);
+        runOnSpareAtAms("other", 5000, true);
+        drafts.make(preemptible(60), Intake.TURN);
+        assertThat(drafts.standing(1).onSpare()).isNotNull();
+
+        runOnSpareAtAms(Query.DEFAULT_TENANT, 500, true);
+        assertThat(drafts.standing(1).onSpare()).isNull();
+        drafts.make(preemptible(0), Intake.TURN);
+        assertThat(drafts.standing(1).onSpare())
+                .as("with no wait, it is admitted anyway")
+                .isNotNull();
+    }
+
+    private static List<Attempt> preemptible(double maxWaitS) {
+        return queue(50, 1).stream()
+                .map(one -> one.query.withPreemptible(true))
+                .map(query -> new Attempt(query, Bulk.of(query), 1, maxWaitS, 0, 0, false, null, true))
+                .toList();
+    }
+
+    /** At the best rank. */
+    private void runOnSpareAtAms(String tenant, int cores, boolean canSlow) {
+        Query query = Query.of(tenant, 100, List.of(Input.of(List.of("ams"), 0, cores)));
+        Placement placement = new Placement(
+                List.of(new Placement.Part(0, 1, "ams", List.of("ams"), List.of())),
+                new Placement.Reserved(Map.of(), Map.of()),
+                0,
+                0,
+                null,
+                new Placement.Preemptible(0, canSlow));
+        context.states()
+                .spareDemand()
+                .add(query.withTenant(tenant), placement, context.states().estate());
+    }
+
+    private static Placement placementOf(Plan plan) {
+        return ((Verdict.Place) plan.verdict()).admission().placement();
+    }
+
+    @Test
+    void aTenantsOwnBookingsFellItsDraftOnlyOnceItsQuotaIsShort() {
+        drafts.make(ofTenant("limited", queue(50, 1)), Intake.TURN);
+        ResourceState quota = context.states().named("cores:limited");
+        quota.addBooked(99_000, 0);
+        assertThat(drafts.standing(1)).isNotNull();
+        quota.addBooked(1, 0);
         assertThat(drafts.standing(1)).isNull();
+        assertThat(drafts.repriced(1)).isNull();
+    }
+
+    private static List<Attempt> ofTenant(String tenant, List<Attempt> queue) {
+        return queue.stream()
+                .map(one -> new Attempt(one.query.withTenant(tenant), 1, 0, 0, false))
+                .toList();
     }
 
     @Test

@@ -123,6 +123,29 @@ class PlannerThreadsTest {
     }
 
     @Test
+    void aReplacementThatGrowsIsNotAlsoPlannedAsAShrink() {
+        cell.submit(1, query("old", 1), 100);
+        cell.submit(2, query("grown", 2).withReplaces("old"), 100);
+        cell.runUntil(3);
+
+        assertThat(cell.results.get("grown").outcome()).isEqualTo("admit");
+        assertThat(plannedByLeader).containsExactly("grown");
+    }
+
+    @Test
+    void theLeaderPlansNoQueryThatGoesOnSpare() {
+        cell.submit(1, query("preemptible", 1).withPreemptible(true), 100);
+        cell.submit(2, query("all", 100_000), 100);
+        cell.submit(3, query("no-floor", 1).withFinishWithinS(100.0).withMaxWaitS(Query.NO_WAIT_S), 100);
+        cell.runUntil(4);
+
+        assertThat(cell.results.values())
+                .hasSize(3)
+                .allMatch(result -> result.outcome().equals("admit"));
+        assertThat(plannedByLeader).containsExactly("all");
+    }
+
+    @Test
     void theLeaderPlansNoQueryThatADeadSiteRefuses() {
         cell.deadSites.add("a");
         cell.submit(1.2, query("hopes", 1), 100);

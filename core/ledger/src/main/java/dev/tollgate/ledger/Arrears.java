@@ -1,6 +1,8 @@
 package dev.tollgate.ledger;
 
 import dev.tollgate.model.Estate;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -21,6 +23,7 @@ public final class Arrears {
     }
 
     private final Map<String, Debt> byBudget = new TreeMap<>();
+    private final List<String> changed = new ArrayList<>();
     private long sumOfDigests;
 
     Arrears(List<Debt> stored) {
@@ -36,12 +39,23 @@ public final class Arrears {
     }
 
     Map<String, Long> owed() {
-        if (byBudget.isEmpty()) {
-            return Map.of();
-        }
         Map<String, Long> owed = new TreeMap<>();
         byBudget.forEach((budget, debt) -> owed.put(budget, debt.owed));
         return owed;
+    }
+
+    /** What is owed now of each budget whose debt has changed since {@link #forgetChanges}. It is 0 for one that is paid. */
+    Map<String, Long> changes() {
+        if (changed.isEmpty()) {
+            return Map.of();
+        }
+        Map<String, Long> changes = new HashMap<>();
+        changed.forEach(budget -> changes.put(budget, owed(budget)));
+        return changes;
+    }
+
+    void forgetChanges() {
+        changed.clear();
     }
 
     boolean isOwed(String budget) {
@@ -92,6 +106,7 @@ public final class Arrears {
     }
 
     private @Nullable Debt take(String budget) {
+        changed.add(budget);
         Debt debt = byBudget.remove(budget);
         sumOfDigests -= debt == null ? 0 : debt.digest();
         return debt;

@@ -1,7 +1,5 @@
 package dev.tollgate.ledger;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.tollgate.model.BillingPeriod;
@@ -15,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -43,11 +43,12 @@ public final class CoreHourTabs {
     /**
      * What the leader needs.
      *
-     * @param owed by the budget's name
+     * @param owed by the budget's name, and 0 for a debt that is paid
+     * @param whole whether {@code owed} has every debt. Otherwise it has those that have changed, since thousands may not have.
      * @param dueAt when a count is due
      * @param changed the tabs of live queries that have changed other than by time; for an opening, all of them
      */
-    public record Debts(Map<String, Long> owed, RunTime dueAt, List<Tab> changed) {}
+    public record Debts(Map<String, Long> owed, boolean whole, RunTime dueAt, List<Tab> changed) {}
 
     private final Accounts accounts;
     private final Spending spending;
@@ -66,6 +67,9 @@ public final class CoreHourTabs {
     private final TreeMap<Long, Integer> countByDay = new TreeMap<>();
 
     private long sumOfDigests;
+
+    /** False until this rule has answered the leader once. The retired rule's debts are then replaced. */
+    private boolean toldDebts;
 
     CoreHourTabs(
             @Nullable Stored stored, Accounts accounts, Spending spending, LeaseManager leaseManager, SpareBook stops) {
@@ -116,11 +120,15 @@ public final class CoreHourTabs {
 
     void forgetChanges() {
         changed.clear();
+        arrears.forgetChanges();
     }
 
     Debts debts(boolean opening) {
+        boolean whole = opening || !toldDebts;
+        toldDebts = true;
         return new Debts(
-                arrears.owed(),
+                whole ? arrears.owed() : arrears.changes(),
+                whole,
                 byDue.isEmpty() ? RunTime.NEVER : byDue.first().dueAt(),
                 opening ? byDue.stream().filter(tab -> tab.room().live()).toList() : List.copyOf(changed));
     }

@@ -114,6 +114,7 @@ public final class LevelFiveTabs {
     CoreHourTabs.Debts debts() {
         return new CoreHourTabs.Debts(
                 owed.isEmpty() ? Map.of() : new TreeMap<>(owed),
+                true,
                 byDue.isEmpty() ? RunTime.NEVER : new RunTime(byDue.first().dueMs),
                 List.of());
     }

@@ -1,7 +1,6 @@
 package dev.tollgate.ledger;
 
 import dev.tollgate.model.Amounts;
-import dev.tollgate.model.BillingPeriod;
 import dev.tollgate.model.CoreHours;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
@@ -10,8 +9,6 @@ import dev.tollgate.model.NamedResources;
 import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.Tenant;
-import dev.tollgate.model.TenantLimit;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

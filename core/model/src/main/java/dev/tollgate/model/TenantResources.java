@@ -62,7 +62,9 @@ public record TenantResources(
                 dollars.stream().mapToInt(estate::resourceIndex).toArray(),
                 coreHours.stream().mapToInt(estate::resourceIndex).toArray(),
                 coreHours,
-                namesAtLevels(tenant, level -> Stream.of(KeptCores.restOf(level.name()), KeptCores.keptFor(level.name())))
+                namesAtLevels(
+                                tenant,
+                                level -> Stream.of(KeptCores.restOf(level.name()), KeptCores.keptFor(level.name())))
                         .filter(isKeptCores)
                         .toList());
     }

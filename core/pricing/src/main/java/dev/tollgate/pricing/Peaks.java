@@ -1,12 +1,12 @@
 package dev.tollgate.pricing;
 
-import org.jspecify.annotations.Nullable;
 import dev.tollgate.model.Estate;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much more of each resource some classes of queries need at their peak than they have reserved now, in all cells

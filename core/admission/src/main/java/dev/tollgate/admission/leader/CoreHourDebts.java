@@ -7,8 +7,8 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.Claims;
-import dev.tollgate.ledger.CoreHourTabs;
 import dev.tollgate.ledger.Entry;
+import dev.tollgate.ledger.RunTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,13 +35,13 @@ final class CoreHourDebts {
     private final ResourceStates states;
     private final Map<ResourceState, Booked> booked = new LinkedHashMap<>();
     private Map<ResourceState, Long> shortSince = Map.of();
-    private CoreHourTabs.Debts debts;
+    private RunTime countDueAt;
     private long nextAt = Timeline.LONG_AGO;
 
     CoreHourDebts(LeaderContext context, Applied opening) {
         this.context = context;
         states = context.states();
-        debts = opening.debts();
+        countDueAt = opening.debts().dueAt();
     }
 
     void register(Parts parts) {
@@ -49,7 +49,7 @@ final class CoreHourDebts {
     }
 
     void takeUp(Applied applied) {
-        debts = applied.debts();
+        countDueAt = applied.debts().dueAt();
     }
 
     private void sweep() {
@@ -66,7 +66,7 @@ final class CoreHourDebts {
     private void rebook(long now) {
         Map<ResourceState, Long> wanted = new LinkedHashMap<>();
         Map<ResourceState, Long> stillShort = new HashMap<>();
-        debts.owed().forEach((name, owed) -> {
+        context.leases().owedCoreHours().forEach((name, owed) -> {
             ResourceState budget = states.named(name);
             Booked before = booked.getOrDefault(budget, Booked.NOTHING);
             long attainable = Math.max(0, budget.attainable() - budget.need() + before.earmarked + before.lacking);
@@ -120,6 +120,6 @@ final class CoreHourDebts {
     }
 
     private boolean isCountDue() {
-        return debts.dueAt().compareTo(states.ledger().runTime()) <= 0;
+        return countDueAt.compareTo(states.ledger().runTime()) <= 0;
     }
 }

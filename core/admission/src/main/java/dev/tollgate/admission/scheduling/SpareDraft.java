@@ -51,6 +51,7 @@ record SpareDraft(Plan cheapest, @Nullable Plan found, List<Double> speeds, doub
     }
 
     private static boolean isReached(Plan plan, Attempt attempt, double speed, Room live) {
-        return SparePlanner.isReached(attempt, ((Verdict.Place) plan.verdict()).admission().placement(), speed, live);
+        return SparePlanner.isReached(
+                attempt, ((Verdict.Place) plan.verdict()).admission().placement(), speed, live);
     }
 }

@@ -1,14 +1,10 @@
 package dev.tollgate.admission.scheduling;
 
-import java.util.Arrays;
-import dev.tollgate.model.TenantResources;
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.Room;
-import dev.tollgate.model.BillingPeriod;
-import dev.tollgate.model.Resource;
 import dev.tollgate.model.Tenant;
-import dev.tollgate.model.TenantLimit;
-import java.util.ArrayList;
+import dev.tollgate.model.TenantResources;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 

@@ -1,11 +1,9 @@
 package dev.tollgate.admission.state;
 
-import dev.tollgate.placement.AvailableCapacity;
-import org.jspecify.annotations.Nullable;
 import dev.tollgate.ledger.LedgerView;
-import java.util.HashMap;
+import dev.tollgate.placement.AvailableCapacity;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A copy of the room, which other threads can plan against while the leader goes on changing the original. */
 public final class FrozenRoom implements Room {
@@ -61,8 +59,7 @@ public final class FrozenRoom implements Room {
     /** The spare that better ranks leave. Unlike {@link UnpricedRoom#atRank}, it has nothing of a tenant's rights. */
     public AvailableCapacity spareAtRank(AvailableCapacity limited, double rank) {
         return new UnpricedRoom(
-                limited,
-                resource -> capacity(resource) - states[resource].idle() + demand.takenBefore(resource, rank));
+                limited, resource -> capacity(resource) - states[resource].idle() + demand.takenBefore(resource, rank));
     }
 
     @Override

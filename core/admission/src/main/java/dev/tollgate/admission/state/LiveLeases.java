@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +56,7 @@ public final class LiveLeases {
     /** Of the held queries that are under budgets of core-hours, and what the cell owes of those. */
     private final Map<String, Tab> tabs = new HashMap<>();
 
-    private Map<String, Long> owedCoreHours = Map.of();
+    private final Map<String, Long> owedCoreHours = new TreeMap<>();
     private final Map<String, Long> replacedBytesByTenant = new HashMap<>();
     private final Map<String, Long> endedBytesByTenant = new HashMap<>();
     private final Set<String> firstOfALine = new HashSet<>();
@@ -95,6 +96,11 @@ public final class LiveLeases {
     /** What a replacement of that lease will pay of each budget of core-hours, if it is admitted by then. */
     public long coreHoursDueFrom(Query next, HeldLease old, Estate estate, RunTime admittedBy) {
         return Tab.dueFrom(next, old.run(), tabs.get(old.id()), estate, owedCoreHours::containsKey, admittedBy);
+    }
+
+    /** By the budget's name. */
+    public Map<String, Long> owedCoreHours() {
+        return Collections.unmodifiableMap(owedCoreHours);
     }
 
     public Pins pins() {
@@ -153,7 +159,12 @@ public final class LiveLeases {
     /** Before the batch's requests are answered. */
     public void add(Applied applied) {
         applied.debts().changed().forEach(tab -> tabs.put(tab.id(), tab));
-        owedCoreHours = applied.debts().owed();
+        if (applied.debts().whole()) {
+            owedCoreHours.clear();
+        }
+        applied.debts()
+                .owed()
+                .forEach((budget, owed) -> owedCoreHours.compute(budget, (same, before) -> owed == 0 ? null : owed));
         for (HeldLease lease : applied.held()) {
             pins.count(byId.put(lease.id(), lease), -1);
             pins.count(lease, 1);

@@ -2,7 +2,6 @@ package dev.tollgate.admission.state;
 
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
-import java.util.AbstractList;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;

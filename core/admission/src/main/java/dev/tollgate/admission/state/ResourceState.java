@@ -1,9 +1,9 @@
 package dev.tollgate.admission.state;
 
-import java.util.List;
 import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Resource;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -11,10 +11,10 @@ import dev.tollgate.ledger.Claims;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Reasons;
-import dev.tollgate.spare.FairPart;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,15 +38,28 @@ final class OwedRoom {
     /** Of each resource, in a message and among those that are owed. */
     private static final int MOST_TENANTS = 64;
 
+    /** For each count, over all resources. Past that, the resources take turns to have their {@link Holders} counted anew. */
+    static final int MOST_HOLDERS_COUNTED = 2500;
+
+    /** Those of a resource that nobody waits for are kept this long, since waiters come and go. */
+    private static final long HOLDERS_KEPT = 20 * Timeline.SECOND;
+
     private record Owed(String tenant, double part, long heldElsewhere, long need) {}
 
     /** One resource, as it was last counted. What this cell's tenants hold is read afresh for each plan. */
     private record Count(
             Map<String, TenantUse> here,
             Map<String, TenantUse> elsewhere,
-            Map<String, Double> parts,
+            Holders holders,
+            long capacity,
             List<Owed> owed,
-            Map<Integer, List<TenantUse>> newsByCell) {}
+            Map<Integer, List<TenantUse>> newsByCell) {
+        /** A tenant that gets all it wants has not reached its part. */
+        boolean hasReachedItsPart(String tenant, long heldHere) {
+            double part = holders.partOf(tenant, capacity);
+            return part < holders.demandOf(tenant) && heldHere + heldIn(elsewhere, tenant) >= part;
+        }
+    }
 
     private final ResourceStates states;
     private final Timeline time;
@@ -57,6 +70,8 @@ final class OwedRoom {
     private final Map<Attempt, Claims> needs = new HashMap<>();
     private final Map<Integer, Map<String, TenantUse>> wants = new HashMap<>();
     private final Map<Integer, Count> counts = new TreeMap<>();
+    private final Map<Integer, Holders> holdersOf = new HashMap<>();
+    private long holdersLeftToCount;
     private long countedAt = Timeline.LONG_AGO;
 
     OwedRoom(LeaderContext context, Statements statements, RunningQueries running, WeightedLine line) {
@@ -118,9 +133,7 @@ final class OwedRoom {
     long keptFrom(Attempt attempt, ResourceState state) {
         Count count = counts.isEmpty() ? null : counts.get(state.index);
         String tenant = attempt.query.tenant();
-        if (count == null
-                || running.heldBy(tenant, state.index) + heldIn(count.elsewhere, tenant)
-                        < count.parts.getOrDefault(tenant, Double.MAX_VALUE)) {
+        if (count == null || !count.hasReachedItsPart(tenant, running.heldBy(tenant, state.index))) {
             return 0;
         }
         long kept = 0;
@@ -157,12 +170,19 @@ final class OwedRoom {
     void sweep() {
         if (!line.tree().hasWeights()) {
             counts.clear();
+            holdersOf.clear();
         } else if (time.now() >= countedAt + RECOUNTED_EVERY) {
             countedAt = time.now();
             counts.clear();
             Set<Integer> resources = new TreeSet<>(wants.keySet());
             resources.addAll(statements.resources());
-            resources.forEach(resource -> recount(states.get(resource)));
+            holdersOf
+                    .values()
+                    .removeIf(holders -> !holders.isOf(line.tree()) || countedAt - holders.countedAt > HOLDERS_KEPT);
+            holdersLeftToCount = Math.min(0, holdersLeftToCount) + MOST_HOLDERS_COUNTED;
+            resources.stream()
+                    .sorted(Comparator.comparingLong(this::holdersCountedAt))
+                    .forEachOrdered(resource -> recount(states.get(resource)));
         }
     }
 
@@ -172,28 +192,45 @@ final class OwedRoom {
         if (here.isEmpty() && elsewhere.values().stream().noneMatch(use -> use.waiting() > 0)) {
             return;
         }
-        running.forEachHolder(
-                state.index, (tenant, held) -> here.merge(tenant, new TenantUse(tenant, held, 0, 0), TenantUse::plus));
+        Holders holders = holdersOf(state.index);
+        Set<String> followed = new HashSet<>(holders.largest());
+        followed.addAll(here.keySet());
+        followed.addAll(elsewhere.keySet());
+        for (String tenant : followed) {
+            long held = running.heldBy(tenant, state.index);
+            if (held > 0) {
+                here.merge(tenant, new TenantUse(tenant, held, 0, 0), TenantUse::plus);
+            }
+        }
         Map<String, TenantUse> all = sum(here, elsewhere);
-        Map<String, Double> demands = new HashMap<>();
-        all.forEach((tenant, use) -> demands.put(tenant, (double) use.held() + use.wanted()));
-        Map<String, Double> parts = FairPart.byWeight((double) state.capacity(), demands, line.tree());
+        Map<String, Long> demands = new HashMap<>();
+        all.forEach((tenant, use) -> demands.put(tenant, use.held() + use.wanted()));
+        holders.follow(demands, running, state.index);
         List<Owed> owed = new ArrayList<>();
         for (TenantUse use : all.values()) {
-            double part = parts.getOrDefault(use.tenant(), 0.0);
             if (use.waiting() > 0) {
+                double part = holders.partOf(use.tenant(), state.capacity());
                 owed.add(new Owed(use.tenant(), part, heldIn(elsewhere, use.tenant()), use.wanted() / use.waiting()));
-            }
-            // A tenant that gets all it wants has not reached its part.
-            if (part >= use.held() + use.wanted()) {
-                parts.remove(use.tenant());
             }
         }
         owed.sort(Comparator.comparingDouble(one -> heldIn(all, one.tenant) - one.part));
-        counts.put(
-                state.index,
-                new Count(
-                        here, elsewhere, parts, owed.subList(0, Math.min(MOST_TENANTS, owed.size())), new HashMap<>()));
+        List<Owed> mostOwed = owed.subList(0, Math.min(MOST_TENANTS, owed.size()));
+        counts.put(state.index, new Count(here, elsewhere, holders, state.capacity(), mostOwed, new HashMap<>()));
+    }
+
+    private long holdersCountedAt(int resource) {
+        Holders holders = holdersOf.get(resource);
+        return holders == null ? Timeline.LONG_AGO : holders.countedAt;
+    }
+
+    private Holders holdersOf(int resource) {
+        Holders holders = holdersOf.get(resource);
+        if (holders == null || holdersLeftToCount > 0) {
+            holders = new Holders(running, resource, line.tree(), MOST_TENANTS, countedAt);
+            holdersOf.put(resource, holders);
+            holdersLeftToCount -= holders.size();
+        }
+        return holders;
     }
 
     private Map<String, TenantUse> statedBut(int cell, ResourceState state) {

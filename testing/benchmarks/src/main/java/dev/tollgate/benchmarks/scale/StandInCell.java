@@ -1,6 +1,5 @@
 package dev.tollgate.benchmarks.scale;
 
-import dev.tollgate.model.Resource;
 import static dev.tollgate.benchmarks.scale.StandInSettings.MS;
 import static dev.tollgate.benchmarks.scale.StandInSettings.NEVER;
 import static dev.tollgate.benchmarks.scale.StandInSettings.S;
@@ -19,6 +18,7 @@ import dev.tollgate.ledger.Batch;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.Ledger;
 import dev.tollgate.ledger.Snapshot;
+import dev.tollgate.model.Resource;
 import dev.tollgate.replica.store.EncodedBatch;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
