@@ -68,8 +68,8 @@ public final class CoreHourTabs {
 
     private long sumOfDigests;
 
-    /** False until this rule has answered the leader once. The retired rule's debts are then replaced. */
-    private boolean toldDebts;
+    /** In the batch that retires the old rule, whose debts the leader must then forget. */
+    private boolean tookOver;
 
     CoreHourTabs(
             @Nullable Stored stored, Accounts accounts, Spending spending, LeaseManager leaseManager, SpareBook stops) {
@@ -87,7 +87,11 @@ public final class CoreHourTabs {
     }
 
     /** At the upgrade. What the leases have been promised stands. */
-    void inherit(LevelFiveTabs.Stored old) {
+    void inherit(LevelFiveTabs.@Nullable Stored old) {
+        tookOver = true;
+        if (old == null) {
+            return;
+        }
         RunTime now = leases.runTime();
         old.owed().forEach((budget, amount) -> arrears.owe(budget, amount, now));
         old.replacements().forEach(successors::add);
@@ -121,11 +125,11 @@ public final class CoreHourTabs {
     void forgetChanges() {
         changed.clear();
         arrears.forgetChanges();
+        tookOver = false;
     }
 
     Debts debts(boolean opening) {
-        boolean whole = opening || !toldDebts;
-        toldDebts = true;
+        boolean whole = opening || tookOver;
         return new Debts(
                 whole ? arrears.owed() : arrears.changes(),
                 whole,

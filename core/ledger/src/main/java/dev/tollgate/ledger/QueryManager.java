@@ -111,9 +111,7 @@ final class QueryManager {
         if (retired != null && accounts.estate().has(Capability.PAID_PROMISES)) {
             LevelFiveTabs.Stored tabs = retired.stored();
             retired = null;
-            if (tabs != null) {
-                coreHours.inherit(tabs);
-            }
+            coreHours.inherit(tabs);
             replaced.tellAll(keptRoom);
         }
     }

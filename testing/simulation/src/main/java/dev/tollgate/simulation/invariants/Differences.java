@@ -1,5 +1,6 @@
 package dev.tollgate.simulation.invariants;
 
+import dev.tollgate.model.Estate;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -94,6 +95,8 @@ final class Differences {
     }
 
     private @Nullable String inFields(Object one, Object other) {
+        fillIn(one);
+        fillIn(other);
         try {
             for (Field field : FIELDS.get(one.getClass())) {
                 String found = find(field.get(one), field.get(other));
@@ -104,6 +107,15 @@ final class Differences {
             return null;
         } catch (IllegalAccessException fault) {
             throw new IllegalStateException(fault);
+        }
+    }
+
+    /** An estate looks a tenant's resources up on demand, so they are all asked for before they are compared. */
+    private static void fillIn(Object value) {
+        if (value instanceof Estate estate) {
+            estate.topology()
+                    .tenants()
+                    .forEach(tenant -> estate.resourcesOf(estate.tenants().of(tenant.name())));
         }
     }
 
