@@ -488,8 +488,15 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
+        public boolean lacksArchive() {
+            LedgerView view = ledger;
+            return archive == null && view != null && view.progress().archived() != null;
+        }
+
+        /** A leader that cannot upload must not decide on its followers' grace, or a restore would lose all of that. */
+        @Override
         public double graceLeftS() {
-            return grace.leftMs() / 1000.0;
+            return archive == null ? 0 : grace.leftMs() / 1000.0;
         }
 
         @Override
@@ -519,8 +526,7 @@ public final class Replica implements AutoCloseable {
 
         @Override
         public List<Problem> archiveProblems() {
-            LedgerView view = ledger;
-            return archive == null && view != null && view.progress().archived() != null
+            return lacksArchive()
                     ? List.of(history.health().notConfigured())
                     : history.health().problems();
         }

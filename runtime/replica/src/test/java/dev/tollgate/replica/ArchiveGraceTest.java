@@ -101,6 +101,29 @@ class ArchiveGraceTest {
     }
 
     @Test
+    void aReplicaThatRunsWithoutTheArchiveDecidesNothingAndHandsTheLeadOn() throws Exception {
+        try (TestCell cell = cell().archivingIn(folder()).startAll()) {
+            awaitBinding();
+            cell.stop(0);
+            cell.withoutArchive().start(0);
+            cell.archivingIn(folder()).admit("before", 1);
+            cell.awaitAgreement();
+            int leader = cell.leader();
+
+            // After this, no other replica that runs has the whole log, so it is elected.
+            cell.setCut(3 - leader, true);
+            cell.admit("q", 1);
+            cell.stop(leader);
+            cell.setCut(3 - leader, false);
+
+            TestCell.awaitTrue(() -> {
+                assertThat(cell.ask(0, LONG_LEASE)).isInstanceOf(Answer.Unavailable.class);
+                return cell.ask(3 - leader, LONG_LEASE) instanceof Answer.Recorded;
+            });
+        }
+    }
+
+    @Test
     void aCopyCountsAsTheOriginalOnceEveryReplicaHasMovedToIt() throws Exception {
         try (TestCell cell = cell().archivingIn(folder()).startAll()) {
             GraceNotes original = awaitBinding();

@@ -143,6 +143,11 @@ public final class TestCell implements AutoCloseable {
         return this;
     }
 
+    TestCell withoutArchive() {
+        archive = null;
+        return this;
+    }
+
     public TestCell archivingIn(NodeConfig.Archive store) {
         archive = store;
         return this;

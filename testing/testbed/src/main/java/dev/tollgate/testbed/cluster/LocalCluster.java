@@ -77,18 +77,23 @@ public final class LocalCluster implements AutoCloseable {
         Setup.extend(folder, before -> before.joining(answer));
     }
 
-    /** Gives every replica that archive, and restarts those that run, one at a time. */
+    /** Gives every replica and standby that archive, and restarts those that run without it, one at a time. */
     public void useArchive(ArchiveChoice store) throws IOException, InterruptedException {
         List<Node> running = nodes().nodes().stream()
-                .filter(node -> node.role().equals("replica") && processes.running(node))
+                .filter(node -> node.keepsLog() && processes.running(node))
                 .toList();
         ArchiveMove.check(folder, charter(), store, !running.isEmpty());
-        if (Setup.useArchive(folder, store) && !running.isEmpty()) {
+        Setup.useArchive(folder, store);
+        // An interrupted run has stored the setting already, so only the processes show what is left to do.
+        List<Node> outdated = running.stream()
+                .filter(node -> !processes.runsWith(node, store.setting()))
+                .toList();
+        if (!outdated.isEmpty()) {
             start(line -> {});
-            for (Node replica : running) {
-                stop(replica.name());
-                start(line -> {});
-            }
+        }
+        for (Node replica : outdated) {
+            stop(replica.name());
+            start(line -> {});
         }
     }
 
@@ -144,7 +149,7 @@ public final class LocalCluster implements AutoCloseable {
     /** For what all replicas share, such as their archive. */
     public NodeConfig anyReplicaConfig() throws IOException {
         Node replica = nodes().nodes().stream()
-                .filter(node -> node.role().equals("replica"))
+                .filter(Node::keepsLog)
                 .findFirst()
                 .orElseThrow();
         return ConfigFile.read(folder.config(replica.name()));

@@ -5,6 +5,9 @@ import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.deploy.ClusterFile.Node;
 import dev.tollgate.deploy.Folders;
 import dev.tollgate.deploy.ListedRoles;
+import dev.tollgate.deploy.layout.ArchiveChoice;
+import dev.tollgate.formats.Json;
+import dev.tollgate.transport.NodeConfig;
 import dev.tollgate.worker.Worker;
 import java.io.File;
 import java.io.IOException;
@@ -17,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** Starts and signals one cluster's processes. Each carries a mark in its arguments, so a reused pid is left alone. */
@@ -80,6 +84,14 @@ final class Processes {
         return hosted.containsKey(node.name()) || find(node).isPresent();
     }
 
+    /** Whether the node's process was started with that archive. */
+    boolean runsWith(Node node, NodeConfig.Archive archive) {
+        return find(node)
+                .flatMap(process -> process.info().commandLine())
+                .filter(line -> line.contains(mark(archive) + " "))
+                .isPresent();
+    }
+
     /** Allows for a process that someone has only just signalled. */
     boolean endsSoon(Node node) throws IOException, InterruptedException {
         return Poll.until(Duration.ofSeconds(3), () -> !running(node));
@@ -137,6 +149,10 @@ final class Processes {
         command.addAll(launchers.getOrDefault(node.name(), List.of()));
         command.add(Jvm.java());
         command.add(mark(node)); // First, since Java reads only the start of a long command line.
+        NodeConfig.Archive archive = ArchiveChoice.settingIn(folder.root());
+        if (archive != null && node.keepsLog()) {
+            command.add(mark(archive));
+        }
         command.add("-D" + ParentProcess.ATTACHED_PROPERTY + "=" + (lifetime == Lifetime.ATTACHED));
         command.add("-D" + ListedRoles.FOLDER_PROPERTY + "=" + folder.root());
         command.add("-Djava.io.tmpdir=" + folder.scratch(node.name()));
@@ -159,6 +175,10 @@ final class Processes {
 
     private String mark(Node node) {
         return "-Dtollgate.node=" + node.name() + "@" + clusterId;
+    }
+
+    private static String mark(NodeConfig.Archive archive) {
+        return "-Dtollgate.archive=" + UUID.nameUUIDFromBytes(Json.bytes(archive));
     }
 
     private static boolean awaitEnd(List<ProcessHandle> processes) throws IOException, InterruptedException {

@@ -56,9 +56,8 @@ final class Setup {
         }
     }
 
-    /** Returns whether running replicas must restart. */
-    static boolean useArchive(ClusterFolder folder, ArchiveChoice store) throws IOException, InterruptedException {
-        return folder.locked(() -> {
+    static void useArchive(ClusterFolder folder, ArchiveChoice store) throws IOException, InterruptedException {
+        folder.locked(() -> {
             if (store.credentials() != null) {
                 // A temporary file is made for its owner alone.
                 Path draft =
@@ -68,15 +67,12 @@ final class Setup {
                         folder.configs().resolve(ArchiveChoice.CREDENTIALS_FILE),
                         StandardCopyOption.ATOMIC_MOVE);
             }
-            if (store.setting().equals(ArchiveChoice.settingIn(folder.root()))) {
-                return false;
-            }
-            if (store.folder().isPresent()) {
+            // A folder that is in use and has gone is not made again, since an empty one would hide a missing mount.
+            if (store.folder().isPresent() && !store.setting().equals(ArchiveChoice.settingIn(folder.root()))) {
                 Files.createDirectories(store.folder().get());
             }
             ClusterFolder.replace(folder.root().resolve(ArchiveChoice.FILE), store.setting());
-            new Setup(folder).writeFiles(readPlan(folder));
-            return true;
+            return new Setup(folder).writeFiles(readPlan(folder));
         });
     }
 

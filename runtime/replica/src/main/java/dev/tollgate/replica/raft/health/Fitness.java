@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes the lead from a replica that cannot commit, whose files are damaged, or that fails its {@link Checkup}. Its
+ * Takes the lead from a replica that cannot commit, that has a defect such as a damaged file, or that fails its {@link Checkup}. Its
  * heartbeats would otherwise keep the others from electing a sound one. Replicas of release 0.5.0 tell no {@link Vitals}, so
  * beside one of those, slowness goes by {@link Pace} too. It touches no stored file, so a hung disk does not hold it up.
  */
@@ -89,7 +89,7 @@ public final class Fitness {
     private Vitals told = vitals;
     private long toldAtMs = Monotonic.millis();
     private volatile @Nullable String stall;
-    private volatile boolean damaged;
+    private volatile @Nullable String defect;
     private volatile boolean keepsLead;
     private volatile long distrustedUntilNanos = System.nanoTime();
     private long transferredNanos = System.nanoTime() - ANSWER_NANOS;
@@ -109,7 +109,7 @@ public final class Fitness {
     }
 
     public boolean isFit() {
-        return stall == null && !damaged && System.nanoTime() - distrustedUntilNanos >= 0;
+        return stall == null && defect == null && System.nanoTime() - distrustedUntilNanos >= 0;
     }
 
     public boolean isBrisk() {
@@ -155,9 +155,9 @@ public final class Fitness {
                 && vitalsOfEach(members.others()).values().stream().anyMatch(Vitals::wantsLead);
     }
 
-    /** Returns the milliseconds until the next step. */
-    public long step(Members members, boolean filesAreDamaged) throws IOException {
-        damaged = filesAreDamaged;
+    /** Returns the milliseconds until the next step. A replica with a defect can commit, but should not lead. */
+    public long step(Members members, @Nullable String presentDefect) throws IOException {
+        defect = presentDefect;
         stall = lookForStall();
         long nowMs = Monotonic.millis();
         pace.look(nowMs - nextLookMs, log.syncedIndex() < loggedByLastLook, log.leads(), nowMs);
@@ -280,11 +280,11 @@ public final class Fitness {
         String why = stall;
         if (why != null ? log.isMajority(Set.copyOf(fit)) : !fit.isEmpty()) {
             transferredNanos = System.nanoTime();
-            // One that is only damaged may stand, and would be elected again.
+            // One that only has a defect may stand, and would be elected again.
             log.transferLeadership(why != null ? null : fit.get(0), TRANSFER_MS);
             LOG.warn(
                     "Giving up the lead: {}.",
-                    why != null ? why : damaged ? "one of its files is damaged" : "it keeps failing");
+                    why != null ? why : defect != null ? defect : "it keeps failing");
         }
     }
 

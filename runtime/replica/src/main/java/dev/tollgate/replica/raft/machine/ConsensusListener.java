@@ -36,6 +36,11 @@ public interface ConsensusListener {
     /** By what this replica has applied. */
     boolean has(Capability capability);
 
+    /** Whether the log says that the cell has an archive, and this replica's configuration names none. */
+    default boolean lacksArchive() {
+        return false;
+    }
+
     /** How much longer the cell may go on without its archive, as far as this replica knows. */
     default long graceLeftMs() {
         return 0;
