@@ -3,9 +3,10 @@ package dev.tollgate.relay;
 import dev.tollgate.relay.hop.Body;
 import io.vertx.core.Future;
 import io.vertx.core.WorkerExecutor;
+import java.io.IOException;
 import java.nio.file.Path;
 
-record DiskFile(Path path, FileStamps stamps, WorkerExecutor disk, Digests digests) implements StoredFile {
+record DiskFile(Path path, FileStamps stamps, FileStamps lastingStamps, boolean isImmutable, WorkerExecutor disk, Digests digests) implements StoredFile {
     @Override
     public Future<String> digest() {
         return digests.of(path, stamps);
@@ -13,7 +14,13 @@ record DiskFile(Path path, FileStamps stamps, WorkerExecutor disk, Digests diges
 
     @Override
     public Future<Body> open(ByteRange range) {
-        return disk.executeBlocking(() -> new FileBody(path, stamps, range, disk), false);
+        return disk.executeBlocking(() -> new FileBody(this, range, disk), false);
+    }
+
+    /** Whether its path still leads to this version. */
+    boolean isUnchanged() throws IOException {
+        FileStamps now = FileStamps.of(path);
+        return now.equals(stamps) || (isImmutable && now.byBirthOf(path).equals(lastingStamps));
     }
 
     @Override

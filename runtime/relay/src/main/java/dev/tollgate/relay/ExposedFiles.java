@@ -67,8 +67,8 @@ final class ExposedFiles implements Origin {
         return Future.succeededFuture()
                 .compose(nothing -> stored(read, site))
                 .compose(file -> FileVersion.needsDigest(read.headers())
-                        ? file.digest().map(digest -> new Found(file, new FileVersion(file.stamps(), site, digest)))
-                        : Future.succeededFuture(new Found(file, FileVersion.ofOwnCopy(file.stamps(), site))));
+                        ? file.digest().map(digest -> new Found(file, FileVersion.of(file, site, digest)))
+                        : Future.succeededFuture(new Found(file, FileVersion.ofOwnCopy(file, site))));
     }
 
     /** A store checks the version of each GET itself, so one that names its version needs no HEAD before it. */
@@ -83,7 +83,7 @@ final class ExposedFiles implements Origin {
                         .check(object, read.route())
                         .compose(allowed -> buckets.find(
                                 object,
-                                last -> FileVersion.ofOwnCopy(last.stamps(), site)
+                                last -> FileVersion.ofOwnCopy(last, site)
                                         .etag()
                                         .equals(wanted))))
                 .orElseGet(() -> disk.executeBlocking(() -> onDisk(read), false));
@@ -93,7 +93,7 @@ final class ExposedFiles implements Origin {
         ExposedFolders.Found found = folders.find(read);
         manifests.check(found.file(), read.route());
         FileStamps stamps = found.immutable() ? FileStamps.of(found.file()) : FileStamps.settled(found.file());
-        return new DiskFile(found.file(), stamps, disk, digests);
+        return new DiskFile(found.file(), stamps, found.immutable() ? stamps.byBirthOf(found.file()) : stamps, found.immutable(), disk, digests);
     }
 
     private static Future<Content> content(StoredFile file, FileVersion version, Read read) {

@@ -8,23 +8,20 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.LinkOption;
-import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /** A range of one version of a file. It fails as soon as the file changes, so no byte of another version is sent. */
 final class FileBody implements Body {
-    private final Path path;
-    private final FileStamps stamps;
+    private final DiskFile version;
     private final FileChannel file;
     private final WorkerExecutor disk;
     private final long end;
     private volatile long position;
     private volatile byte[] chunk = new byte[0];
 
-    FileBody(Path path, FileStamps stamps, ByteRange range, WorkerExecutor disk) throws IOException {
-        this.path = path;
-        this.stamps = stamps;
-        file = FileChannel.open(path, StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
+    FileBody(DiskFile version, ByteRange range, WorkerExecutor disk) throws IOException {
+        this.version = version;
+        file = FileChannel.open(version.path(), StandardOpenOption.READ, LinkOption.NOFOLLOW_LINKS);
         this.disk = disk;
         position = range.from();
         end = range.from() + range.length();
@@ -41,7 +38,7 @@ final class FileBody implements Body {
         chunk = into;
         long from = position;
         int got = file.read(ByteBuffer.wrap(into, 0, length), from);
-        if (got <= 0 || !stamps.equals(FileStamps.of(path))) {
+        if (got <= 0 || !version.isUnchanged()) {
             throw new IOException("The file has changed.");
         }
         position = from + got;

@@ -33,6 +33,15 @@ record FileStamps(
                 about.get("fileKey"));
     }
 
+    /**
+     * For a file that is never changed in place, whose change time moves only with its mode, owner or links. Leaving that time out
+     * would not do: a new file can get a deleted one's inode, size and {@code modified}. So the birth time stands in, if it is known.
+     */
+    FileStamps byBirthOf(Path file) throws IOException {
+        FileTime born = Births.of(file);
+        return born == null ? this : new FileStamps(size, modified, born, identity);
+    }
+
     /** The stamps of a whole version: every earlier write has ended, and any later one will change them. */
     static FileStamps settled(Path file) throws IOException, InterruptedException {
         for (int tries = 0; tries < MOST_TRIES; tries++) {

@@ -18,15 +18,20 @@ import org.jspecify.annotations.Nullable;
 /**
  * One state of a file, and how it meets a request's conditions, as in RFC 9110, section 13.
  *
+ * @param lasting see {@link StoredFile#lastingStamps}
  * @param mark what ends its ETag, since other bytes can have the same time and size. It is the digest of the contents, which
  *     every equal copy shares, or else its {@link #ownMark}.
  */
 @SuppressWarnings("JavaUtilDate")
-record FileVersion(FileStamps stamps, String site, String mark) {
+record FileVersion(FileStamps stamps, FileStamps lasting, String site, String mark) {
     private static final Pattern DIGEST_MARK = Pattern.compile("-\\p{XDigit}{64}\"");
 
-    static FileVersion ofOwnCopy(FileStamps stamps, String site) {
-        return new FileVersion(stamps, site, ownMark(stamps, site));
+    static FileVersion ofOwnCopy(StoredFile file, String site) {
+        return of(file, site, markOf(file.lastingStamps(), site));
+    }
+
+    static FileVersion of(StoredFile file, String site, String mark) {
+        return new FileVersion(file.stamps(), file.lastingStamps(), site, mark);
     }
 
     static ReadRefusal changed() {
@@ -37,7 +42,7 @@ record FileVersion(FileStamps stamps, String site, String mark) {
     static ReadRefusal notTheFirst() {
         return new ReadRefusal(
                 412,
-                "The file has changed since this query first read it. Name the new version with If-Match, or submit another query.");
+                "The file has changed since this query first read it, or else its mode, owner or links have. Name the new version with If-Match, or submit another query.");
     }
 
     /** The part of an ETag that names its version. */
@@ -46,7 +51,11 @@ record FileVersion(FileStamps stamps, String site, String mark) {
     }
 
     /** Names this one copy in this one state, without reading it. */
-    private static String ownMark(FileStamps stamps, String site) {
+    String ownMark() {
+        return markOf(lasting, site);
+    }
+
+    private static String markOf(FileStamps stamps, String site) {
         UUID hash = UUID.nameUUIDFromBytes((site + stamps).getBytes(UTF_8));
         return HexFormat.of().toHexDigits(hash.getMostSignificantBits() ^ hash.getLeastSignificantBits());
     }
@@ -92,10 +101,10 @@ record FileVersion(FileStamps stamps, String site, String mark) {
                 || Stream.of(etags.split(",", -1)).map(String::strip).anyMatch(this::isNamedBy);
     }
 
-    /** The mark alone decides, since copies of the same bytes may keep their times with other precision. */
+    /** The mark alone decides, since copies of the same bytes may keep their times with other precision. Release 0.6.0 made every own mark of the plain stamps. */
     private boolean isNamedBy(String etag) {
         return etag.startsWith("\"")
-                && (etag.endsWith("-" + mark + "\"") || etag.endsWith("-" + ownMark(stamps, site) + "\""));
+                && (etag.endsWith("-" + mark + "\"") || etag.endsWith("-" + ownMark() + "\"") || etag.endsWith("-" + markOf(stamps, site) + "\""));
     }
 
     private boolean isLaterThan(Date date) {

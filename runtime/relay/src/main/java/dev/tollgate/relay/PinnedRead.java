@@ -12,13 +12,11 @@ import java.util.List;
 record PinnedRead(PermittedRead read, PinnedVersions.File file) {
     Future<Content> open(List<Permit.Route> routes) {
         HttpServerRequest request = read.request();
-        boolean named = Read.namesAVersion(request::getHeader);
         if (routes.stream().map(Permit.Route::origin).distinct().count() == 1) {
-            Future<Content> content = read.open(routes, Read::ofOneCopy);
-            return named ? content : content.map(this::kept);
+            return read.open(routes, Read::ofOneCopy).map(this::kept);
         }
-        if (named) {
-            return read.open(routes, asked -> asked);
+        if (Read.namesAVersion(request::getHeader)) {
+            return read.open(routes, asked -> asked).map(this::keptAcrossCopies);
         }
         String main = Collections.max(routes, Permit.Route.BY_SHARE).origin();
         List<Permit.Route> toMain =
@@ -47,7 +45,16 @@ record PinnedRead(PermittedRead read, PinnedVersions.File file) {
         });
     }
 
-    /** A whole file is of one version, and a HEAD tells a reader what to name, so only a range is refused. */
+    /** The main copy may lack the version that was named, so later ranges must ask for it by its ETag. */
+    private Content keptAcrossCopies(Content content) {
+        String etag = content.isData() ? content.headers().get("ETag") : null;
+        if (etag != null && file.keep(etag) == null) {
+            file.remember(etag);
+        }
+        return content;
+    }
+
+    /** Any read pins the first version. A whole file is of one, and a HEAD tells a reader what to name, so only a range that names none is refused. */
     private Content kept(Content content) {
         String etag = content.isData() ? content.headers().get("ETag") : null;
         ReadRefusal refusal = etag == null ? null : file.keep(etag);

@@ -1,14 +1,18 @@
 package dev.tollgate.relay;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tollgate.relay.hop.ReadRefusal;
+import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +91,19 @@ final class PinnedVersions {
 
     /** @param transfer names the input, or its output from one site */
     File fileOf(Pins pins, String id, String transfer, String path) {
-        return new File(pins, hashOf(id, transfer, path));
+        return new File(pins, hashOf(id, transfer, oneSpellingOf(path)));
+    }
+
+    /** HTTP libraries escape and tidy a path in their own ways. Each byte becomes one character, since a name need not be UTF-8. */
+    static String oneSpellingOf(String path) {
+        try {
+            String[] names = URLDecoder.decode(path.replace("+", "%2B"), ISO_8859_1).split("/", -1);
+            return Stream.of(names)
+                    .filter(name -> !name.isEmpty() && !name.equals("."))
+                    .collect(Collectors.joining("/"));
+        } catch (IllegalArgumentException badEscape) {
+            return path; // The source refuses it.
+        }
     }
 
     synchronized void end(Pins pins) {

@@ -24,16 +24,29 @@ final class ServedVersions {
     /** Throws if the read could give its query a part of a second version. */
     void keep(Read read, FileVersion version) {
         if (Read.namesAVersion(read.headers()::get)) {
+            pinNamed(read, version);
             return;
         }
-        UUID file =
-                PinnedVersions.hashOf(read.route().flow(), "" + version.mark().length(), read.path());
-        boolean isFirst = isFirst(file, PinnedVersions.hashOf(version.mark()).getMostSignificantBits());
+        boolean isFirst = isFirst(read, version.mark());
         // Of several copies, the reader's relay asks for the version first, and then names it in each range.
         if (!isFirst
                 && (Read.isBlindRange(read.headers()::get) || !read.headers().containsKey(Read.ONE_COPY))) {
             throw FileVersion.notTheFirst();
         }
+    }
+
+    /** Such a read is never refused, but later ones may name no version. */
+    private void pinNamed(Read read, FileVersion version) {
+        if (version.failedCondition(read.headers()).isEmpty()) {
+            // It may name a digest, where a later read of this one copy would go by the copy's own mark.
+            isFirst(read, read.headers().containsKey(Read.ONE_COPY) ? version.ownMark() : version.mark());
+        }
+    }
+
+    /** Pins that mark if the file has none of its kind. */
+    private boolean isFirst(Read read, String mark) {
+        UUID file = PinnedVersions.hashOf(read.route().flow(), "" + mark.length(), PinnedVersions.oneSpellingOf(read.path()));
+        return isFirst(file, PinnedVersions.hashOf(mark).getMostSignificantBits());
     }
 
     private synchronized boolean isFirst(UUID file, long version) {

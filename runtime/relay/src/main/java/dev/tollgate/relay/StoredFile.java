@@ -7,6 +7,11 @@ import io.vertx.core.Future;
 interface StoredFile {
     FileStamps stamps();
 
+    /** Where the bytes cannot change in place, these stay the same through a new mode, owner or link. */
+    default FileStamps lastingStamps() {
+        return stamps();
+    }
+
     /** The SHA-256 of its contents. */
     Future<String> digest();
 

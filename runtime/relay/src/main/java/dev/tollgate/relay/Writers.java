@@ -68,6 +68,8 @@ final class Writers {
 
         int statfs(byte[] path, long[] answer) throws LastErrorException;
 
+        int statx(int folder, byte[] path, int flags, int wanted, byte[] answer) throws LastErrorException;
+
         int close(int descriptor);
 
         /** For this thread alone. It returns the former one, and without CAP_SETUID changes nothing. */
@@ -181,7 +183,7 @@ final class Writers {
     }
 
     /** As a C string. Only a path's URI has its very bytes: its text is decoded as the locale says. */
-    private static byte[] nameOf(Path path) {
+    static byte[] nameOf(Path path) {
         String encoded = path.toUri().getRawPath();
         Buffer name = Buffer.buffer();
         for (int at = 0; at < encoded.length(); ) {
