@@ -33,6 +33,11 @@ public record Fences(long[] atMs, long[] dateMs) {
         return isDated(cell) && period.at(nowMs - Spending.CLOCK_ERROR_MS) > period.at(dateMs[cell]);
     }
 
+    /** Whether leases of that length, begun at the fence, are known to have run out by that date. */
+    public boolean isOlderThan(int cell, long leaseS, long nowMs) {
+        return isDated(cell) && nowMs - Spending.CLOCK_ERROR_MS > runOutAtMs(dateMs[cell], leaseS);
+    }
+
     boolean isDated(int cell) {
         return dateMs[cell] != NEVER;
     }

@@ -77,6 +77,7 @@ public record CapacityView(
      * @param waiting the queries that wait for room, without those that are just being decided
      * @param replicas those that vote
      * @param standbys all the others, with those that have been replaced
+     * @param leasesEndInS how long a fenced cell's queries may still run
      */
     public record CellView(
             String name,
@@ -89,10 +90,15 @@ public record CapacityView(
             long admitted,
             long rejected,
             List<ReplicaView> replicas,
-            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ReplicaView> standbys) {
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ReplicaView> standbys,
+            @JsonInclude(JsonInclude.Include.NON_DEFAULT) long leasesEndInS) {
         public CellView {
             standbys = requireNonNullElse(standbys, List.of());
             replicas = requireNonNullElse(replicas, List.of());
+        }
+
+        public CellView(String name, long seq, boolean reachable, @Nullable String leader, boolean fenced, long live, long waiting, long admitted, long rejected, List<ReplicaView> replicas, List<ReplicaView> standbys) {
+            this(name, seq, reachable, leader, fenced, live, waiting, admitted, rejected, replicas, standbys, 0);
         }
     }
 

@@ -48,12 +48,11 @@ final class Occupancy {
                         || (seen.onSpare() == 0 && mayRunUnseen(resource).isEmpty()));
     }
 
-    /** Work on spare needs no loan, so only its own cell knows of it. These cells have not said whether they have any. */
-    private List<String> mayRunUnseen(Resource resource) {
+    /** Work on spare needs no loan, so only its own cell knows of it. These cells have not said whether they have any, and a fence does not stop it. */
+    private List<CapacityView.CellView> mayRunUnseen(Resource resource) {
         boolean hasSpare = resource.kind() == Resource.Kind.COMPUTE || resource.kind() == Resource.Kind.LINK;
         return view.cells().stream()
-                .filter(cell -> hasSpare && !cell.reachable() && !cell.fenced())
-                .map(CapacityView.CellView::name)
+                .filter(cell -> hasSpare && (cell.fenced() ? cell.leasesEndInS() > 0 : !cell.reachable()))
                 .toList();
     }
 
@@ -93,7 +92,10 @@ final class Occupancy {
                     + Wording.amount(resource.name(), seen.onSpare()) + " of that on spare";
         }
         if (resource.capacity() == 0 && excess <= 0 && !mayRunUnseen(resource).isEmpty()) {
-            return "work of the silent cell " + mayRunUnseen(resource).get(0) + " may run there on spare";
+            CapacityView.CellView cell = mayRunUnseen(resource).get(0);
+            return cell.fenced()
+                    ? "work of the fenced cell " + cell.name() + " may run there on spare for " + cell.leasesEndInS() + " s more"
+                    : "work of the silent cell " + cell.name() + " may run there on spare";
         }
         return excess > 0 ? Wording.amount(resource.name(), excess) + " to go" : "its cell has yet to hear of it";
     }

@@ -57,13 +57,25 @@ class OccupancyTest {
         assertThat(besideASilentCell(true).unsettled(estate(OPEN), draining)).isEmpty();
     }
 
+    @Test
+    void aDrainingSiteIsNotEmptyUntilAFencedCellsLeasesHaveEnded() {
+        Estate draining = estate(new Site("a", "r", 2, 8, Site.State.DRAINING));
+
+        assertThat(besideASilentCell(true, 600).unsettled(estate(OPEN), draining))
+                .containsExactly("a: work of the fenced cell far may run there on spare for 600 s more");
+    }
+
     private static Occupancy besideASilentCell(boolean fenced) {
+        return besideASilentCell(fenced, 0);
+    }
+
+    private static Occupancy besideASilentCell(boolean fenced, long leasesEndInS) {
         return new Occupancy(new CapacityView(
                 List.of(new CapacityView.ResourceView(
                         "a", 0, 0, 0, 0, 0, "all", true, CapacityView.Figures.FRESH, null, 0, 0, 0)),
                 List.of(
                         new CapacityView.CellView("all", 0, true, null, false, 0, 0, 0, 0, List.of(), List.of()),
-                        new CapacityView.CellView("far", 0, false, null, fenced, 0, 0, 0, 0, List.of(), List.of())),
+                        new CapacityView.CellView("far", 0, false, null, fenced, 0, 0, 0, 0, List.of(), List.of(), leasesEndInS)),
                 List.of()));
     }
 

@@ -52,6 +52,7 @@ public final class AdminHandler {
     private final Peers peers;
     private final IntSupplier undecided;
     private final IntSupplier inLine;
+    private final FencedLeases fencedLeases;
     private long heldVersion;
     private long heldSince;
 
@@ -61,6 +62,7 @@ public final class AdminHandler {
         this.undecided = undecided;
         this.inLine = inLine;
         states = context.states();
+        fencedLeases = new FencedLeases(context);
     }
 
     public void register(Parts parts, RollbackDetector rollbacks) {
@@ -360,7 +362,8 @@ public final class AdminHandler {
     private CellReport.Contact contact(Peer peer) {
         long quietMs = (context.time().now() - peer.heardAt()) / Timeline.MILLISECOND;
         String seen = states.estate().has(Capability.DATED_FENCES) ? peers.seenOf(peer.cell) : null;
-        return new CellReport.Contact(peer.cell, peer.silent(), peer.latest() != null, quietMs, seen);
+        Long leasesEndInMs = seen != null && states.ledger().fenced(peer.cell) ? Long.valueOf(fencedLeases.endInMs(peer.cell)) : null;
+        return new CellReport.Contact(peer.cell, peer.silent(), peer.latest() != null, quietMs, seen, leasesEndInMs);
     }
 
     private List<CapacityView.LoanView> loansOut(Predicate<Peer> borrowers) {

@@ -65,15 +65,17 @@ public record CellReport(
      *
      * @param everHeard if not, {@code quietMs} counts from when this leader began
      * @param seen what a fence of that cell must state. Null below feature level 6.
+     * @param leasesEndInMs how long its queries may still run. Null unless it is fenced, and below that level.
      */
     public record Contact(
             int cell,
             boolean silent,
             boolean everHeard,
             long quietMs,
-            @Nullable String seen) {
+            @Nullable String seen,
+            @Nullable Long leasesEndInMs) {
         public Contact(int cell, boolean silent, boolean everHeard, long quietMs) {
-            this(cell, silent, everHeard, quietMs, null);
+            this(cell, silent, everHeard, quietMs, null, null);
         }
     }
 

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -204,7 +205,7 @@ final class MergedReports {
                 reports.stream().anyMatch(report -> report.fencedCells().contains(cell));
         CellReport report = byCell.get(cell);
         return report == null
-                ? new CellView(nameOf(cell), 0, false, null, fenced, 0, 0, 0, 0, List.of(), List.of())
+                ? new CellView(nameOf(cell), 0, false, null, fenced, 0, 0, 0, 0, List.of(), List.of(), leasesEndInS(cell))
                 : new CellView(
                         nameOf(cell),
                         report.tally().events(),
@@ -216,7 +217,18 @@ final class MergedReports {
                         report.tally().admitted(),
                         report.tally().rejected(),
                         report.replicas().stream().filter(one -> !one.standby()).toList(),
-                        report.replicas().stream().filter(ReplicaView::standby).toList());
+                        report.replicas().stream().filter(ReplicaView::standby).toList(),
+                        leasesEndInS(cell));
+    }
+
+    /** Each leader's figure is an upper bound, so the least holds. */
+    private long leasesEndInS(int cell) {
+        return reports.stream()
+                .map(report -> report.contact(cell).leasesEndInMs())
+                .filter(Objects::nonNull)
+                .mapToLong(ms -> (ms + 999) / 1000)
+                .min()
+                .orElse(0);
     }
 
     /** If not, all that it has borrowed is counted already, as stranded. */
