@@ -128,6 +128,33 @@ spec:
     namespaceSelector:
       matchLabels: {tollgate.dev/enforce: "true"}
 ---
+# An eviction deletes its pod past the policy above. It does not show the pod, so this covers every pod of the namespace.
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicy
+metadata: {name: tollgate-evictions}
+spec:
+  failurePolicy: Fail
+  matchConstraints:
+    resourceRules:
+      - {apiGroups: [""], apiVersions: [v1], resources: [pods/eviction], operations: [CREATE]}
+  validations:
+    # Whoever drains nodes may name a pod's own grace, which can be 0.
+    - expression: >-
+        object.?deleteOptions.?gracePeriodSeconds.orValue(1) != 0
+        || authorizer.group('').resource('pods').subresource('status').namespace(request.namespace).check('patch').allowed()
+        || ['update', 'patch'].exists(verb, authorizer.group('').resource('nodes').check(verb).allowed())
+      message: A forced eviction would free the pod's room while it still runs. Use --grace-period=1.
+---
+apiVersion: admissionregistration.k8s.io/v1
+kind: ValidatingAdmissionPolicyBinding
+metadata: {name: tollgate-evictions}
+spec:
+  policyName: tollgate-evictions
+  validationActions: [Deny]
+  matchResources:
+    namespaceSelector:
+      matchLabels: {tollgate.dev/enforce: "true"}
+---
 # RBAC cannot grant a right by label or by field, so this narrows the controller's rights to pods, in every namespace.
 apiVersion: admissionregistration.k8s.io/v1
 kind: ValidatingAdmissionPolicy

@@ -123,6 +123,43 @@ def a_deletion_cannot_outlast_the_lease_or_cut_it_short(bed: Bed) -> None:
     bed.completes(job)
 
 
+def a_tenant_cannot_evict_with_no_grace(bed: Bed) -> None:
+    job = bed.create(behaving(manifest("evictable", 8, FOREVER), stop_s=FOREVER), 1, 2)
+    pod = bed.kubelets.pods[bed.started(job).pod]
+    path = f"{path_of_pod(pod)}/eviction"
+    eviction = {"apiVersion": "policy/v1", "kind": "Eviction", "metadata": {"name": pod["metadata"]["name"]}}
+    forced = eviction | {"deleteOptions": {"gracePeriodSeconds": 0}}
+    tenant = token_that_evicts(bed, pod["metadata"]["namespace"], "tenant", "get")
+    refused(bed, "POST", path, forced, "forced eviction", tenant)
+    autoscaler = token_that_evicts(bed, pod["metadata"]["namespace"], "autoscaler", "update")
+    for body, token in ((forced, autoscaler), (eviction, tenant)):
+        assert bed.plane.call("POST", f"{path}?dryRun=All", body, token)[0] == 201
+    assert bed.plane.call("POST", path, eviction | {"deleteOptions": {"gracePeriodSeconds": 1}}, tenant)[0] == 201
+    bed.kubelets.finish(bed.started(job, 2))
+    bed.completes(job)
+
+
+def token_that_evicts(bed: Bed, namespace: str, name: str, right_to_nodes: str) -> str:
+    """The token of a new account. It returns once the API server knows of the account's rights."""
+    rbac, named = "/apis/rbac.authorization.k8s.io/v1", {"metadata": {"name": f"evicting-{name}"}}
+    accounts = f"/api/v1/namespaces/{namespace}/serviceaccounts"
+    rules = [
+        {"apiGroups": [""], "resources": ["pods/eviction"], "verbs": ["create"]},
+        {"apiGroups": [""], "resources": ["pods"], "verbs": ["list"]},
+        {"apiGroups": [""], "resources": ["nodes"], "verbs": [right_to_nodes]},
+    ]
+    binding = {
+        "subjects": [{"kind": "ServiceAccount", "namespace": namespace, **named["metadata"]}],
+        "roleRef": {"kind": "ClusterRole", **named["metadata"]},
+    }
+    bed.plane.sure("POST", accounts, named)
+    bed.plane.sure("POST", f"{rbac}/clusterroles", named | {"rules": rules})
+    bed.plane.sure("POST", f"{rbac}/clusterrolebindings", named | binding)
+    token: str = bed.plane.sure("POST", f"{accounts}/evicting-{name}/token", {"spec": {}})["status"]["token"]
+    expect(lambda: bed.plane.call("GET", "/api/v1/pods?limit=1", None, token)[0] == 200, "rights of the account")
+    return token
+
+
 def a_deleted_job_keeps_its_finalizer_and_its_pods(bed: Bed) -> None:
     job = bed.create(behaving(manifest("guarded-to-the-end", 8, FOREVER), stop_s=FOREVER, stuck=""), 1)
     run = bed.started(job)
@@ -215,6 +252,7 @@ def a_revoked_node_gets_no_token(bed: Bed) -> None:
 
 SHORT = (
     a_deletion_cannot_outlast_the_lease_or_cut_it_short,
+    a_tenant_cannot_evict_with_no_grace,
     a_deleted_job_keeps_its_finalizer_and_its_pods,
     a_tenants_token_cannot_free_its_jobs_room,
 )
