@@ -26,14 +26,14 @@ final class DataPaths {
         return table.property(TableProperties.WRITE_DATA_LOCATION, byDefault(table));
     }
 
-    /** Whether one of them holds the directory, as far back as the table's metadata log goes. */
-    static boolean hold(Path directory, IcebergTable table) {
+    /** Those that hold the directory, as far back as the table's metadata log goes. The log is read only as far as they are asked for. */
+    static Stream<String> holding(Path directory, IcebergTable table) {
         List<TableMetadata.MetadataLogEntry> log = new ArrayList<>(table.metadata.previousFiles());
         Collections.reverse(log);
         return Stream.concat(
                         Stream.of(of(table.metadata), byDefault(table.metadata)),
                         log.stream().flatMap(version -> ofVersion(version.file(), table)))
-                .anyMatch(data -> Folder.normal(directory).startsWith(Folder.normal(table.path(data))));
+                .filter(data -> Folder.normal(directory).startsWith(Folder.normal(table.path(data))));
     }
 
     private static String byDefault(TableMetadata table) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.commons.lang3.StringUtils;
 import org.apache.commons.lang3.function.Failable;
@@ -34,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  * @param location null for the table's data path
  */
 public record NewFiles(IcebergTable table, @Nullable String location, List<FileScanTask> old) {
+    private static final Pattern PARTITIONS = Pattern.compile("([^/=]+=[^/]*/)*");
+
     /** For a write whose every row comes from one of those files. */
     public static List<NewFiles> beside(List<FileScanTask> changed, IcebergTable table) {
         if (changed.isEmpty()) {
@@ -142,7 +145,8 @@ public record NewFiles(IcebergTable table, @Nullable String location, List<FileS
                 .sorted(Comparator.comparingInt(String::length))
                 .toList();
         Optional<String> own = directories.stream()
-                .filter(directory -> DataPaths.hold(table.path(directory), table))
+                .map(directory -> ownAtOrAbove(directory, folder, table))
+                .flatMap(Optional::stream)
                 .findFirst();
         if (own.isPresent()) {
             return own.get();
@@ -153,6 +157,23 @@ public record NewFiles(IcebergTable table, @Nullable String location, List<FileS
                         .isPresent()
                 ? null
                 : apart(folder, directories, table);
+    }
+
+    /** An imported table can lie beneath a data path. So only that path itself, and its partitions, count as the table's own. */
+    private static Optional<String> ownAtOrAbove(String directory, Folder folder, IcebergTable table) {
+        return DataPaths.holding(table.path(directory), table)
+                .map(data -> {
+                    String below = Folder.normal(table.path(directory))
+                            .substring(Folder.normal(table.path(data)).length());
+                    return PARTITIONS.matcher(below).matches() && (below.isEmpty() || table.isPartitioned())
+                            ? Optional.of(directory)
+                            : table.folders
+                                    .enclosing(table.path(data))
+                                    .filter(folder::equals)
+                                    .map(same -> data);
+                })
+                .flatMap(Optional::stream)
+                .findFirst();
     }
 
     /** Spark, Hive and Delta skip a directory whose name begins with an underscore. */

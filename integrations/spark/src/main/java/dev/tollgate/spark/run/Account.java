@@ -3,6 +3,7 @@ package dev.tollgate.spark.run;
 import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.DoubleAdder;
 import org.apache.spark.SparkContext;
 import org.apache.spark.sql.execution.QueryExecution;
@@ -20,6 +21,9 @@ final class Account {
     final long startNanos = System.nanoTime();
 
     final DoubleAdder spentUsd = new DoubleAdder();
+
+    /** A stage is allowed all the money that is left, so of queries that run at once, only one may have a stage that can be billed. */
+    final Semaphore turn = new Semaphore(1, true);
 
     /** That of the statement which this thread is running, or a new one if it runs none. */
     static Account of(SparkContext context) {

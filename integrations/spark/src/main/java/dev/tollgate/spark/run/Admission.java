@@ -62,9 +62,10 @@ final class Admission {
     final @Nullable Deadline deadline;
     final boolean preemptible;
 
+    final Spending spending;
+
     private final Application application;
     private final Caller caller;
-    private final Spending spending;
 
     private final String statementId = UUID.randomUUID().toString();
     private volatile @Nullable String lastId;

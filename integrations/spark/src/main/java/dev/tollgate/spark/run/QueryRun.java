@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.commons.lang3.exception.ExceptionUtils;
+import org.apache.commons.lang3.function.Failable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,9 @@ final class QueryRun {
             admission.await(this::checkPlan);
             while (!isDone()) {
                 Stage next = admission.await(this::admitNext);
+                if (next.reservation.placement().usd() == 0) {
+                    admission.spending.endTurn();
+                }
                 statement.booking.follow(() -> sizes.forecast(next.demand), next);
                 Throwable fault = next.run();
                 if (fault != null) {
@@ -84,10 +88,12 @@ final class QueryRun {
                         return true;
                     });
                 }
+                admission.spending.endTurn();
                 roomIsSound = fault == null;
             }
             succeeded = true;
         } finally {
+            admission.spending.endTurn();
             application.runningQueries.decrementAndGet();
             if (!succeeded) {
                 statement.giveUp();
@@ -111,6 +117,7 @@ final class QueryRun {
         if (!roomIsSound) {
             room.release();
         }
+        Failable.run(() -> admission.spending.takeTurn(room::release));
         Stage stage = tryWide();
         if (stage == null && room.reservation() != null) {
             Demand demand = sizes.narrow();

@@ -3,6 +3,8 @@ package dev.tollgate.spark.run;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.Lease;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.DoubleAdder;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +17,13 @@ final class Spending {
     /** More than the fixed parts of a statement's margins. */
     private static final double SLACK_USD = 0.01;
 
+    /** Longer than another query holds the turn if its stage is admitted at once, and has no bill. */
+    private static final long SHORT_WAIT_MS = 1000;
+
     private final @Nullable Double maxUsd;
     private final DoubleAdder spentUsd;
+    private final Semaphore turn;
+    private boolean hasTurn;
 
     /** The quoted bill of the stages that are yet to be admitted. */
     private double expectedUsd;
@@ -27,7 +34,31 @@ final class Spending {
 
     Spending(@Nullable Double maxUsd, Account account) {
         spentUsd = account.spentUsd;
+        turn = account.turn;
         this.maxUsd = maxUsd;
+    }
+
+    /**
+     * Call it before a stage asks for its admission. Under a cap, it waits until no other query of the statement can add to the bill.
+     *
+     * @param beforeALongWait gives up what that query may be waiting for
+     */
+    void takeTurn(Runnable beforeALongWait) throws InterruptedException {
+        if (isCapped() && !hasTurn) {
+            if (!turn.tryAcquire(SHORT_WAIT_MS, TimeUnit.MILLISECONDS)) {
+                beforeALongWait.run();
+                turn.acquire();
+            }
+            hasTurn = true;
+        }
+    }
+
+    /** Once the stage's whole bill has been counted. It does nothing without the turn. */
+    void endTurn() {
+        if (hasTurn) {
+            hasTurn = false;
+            turn.release();
+        }
     }
 
     boolean isCapped() {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.fail;
 import dev.tollgate.model.Lease;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -29,6 +30,25 @@ class SpendingTest {
         spending.released(new Lease(state, 0, List.of(), null, null, claimedUsd), () -> 9);
 
         assertThat(spending.leftUsdAfter(0)).isEqualTo(leftUsd);
+    }
+
+    @Test
+    @Timeout(60)
+    void queriesOfOneStatementThatRunAtOnceAreNotEachAllowedAllThatIsLeft() throws Exception {
+        Account account = new Account();
+        Spending first = new Spending(10.0, account);
+        Spending second = new Spending(10.0, account);
+        first.takeTurn(() -> fail("nobody has the turn"));
+        assertThat(first.forStage(() -> 6)).isEqualTo(10);
+
+        second.takeTurn(() -> {
+            first.admitted(6);
+            first.claimed(1);
+            first.endTurn();
+        });
+
+        assertThat(second.forStage(() -> 6)).isEqualTo(3);
+        new Spending(null, account).takeTurn(() -> fail("with no cap there are no turns"));
     }
 
     @Test

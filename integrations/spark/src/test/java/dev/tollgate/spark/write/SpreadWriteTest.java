@@ -121,6 +121,19 @@ class SpreadWriteTest {
         assertThat(texts("SELECT string(id) FROM ice.db.t")).hasSize(18);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"far", "far/tables"})
+    void anImportedTableBeneathAFormerDataPathGetsNoFile(String former) throws Exception {
+        Path old = imported("far/tables/old");
+        spark.sql("ALTER TABLE ice.db.t SET TBLPROPERTIES ('write.data.path' = '" + lake.resolve(former) + "')");
+        spark.sql("ALTER TABLE ice.db.t UNSET TBLPROPERTIES ('write.data.path')");
+
+        run("DELETE FROM ice.db.t WHERE id = 5");
+
+        assertThat(spark.read().parquet(old.toString()).count()).isEqualTo(20);
+        assertThat(directories()).containsExactly(former);
+    }
+
     @Test
     void aChangeIsRefusedIfTheImportedTableIsItsWholeFolder() {
         imported("far");
