@@ -144,8 +144,13 @@ public final class CoreHourTabs {
         if (replaced != null && !present.isEmpty()) {
             successors.add(new Successors.Step(replaced.id, query.id(), leases.clockMs()));
         }
-        if (old != null && !old.budgets().equals(budgets)) {
-            refund(old);
+        if (replaced != null && old != null && !old.budgets().equals(budgets)) {
+            // The new tab is under other budgets, so it cannot hold what a long promise to the old query rests on.
+            if (old.cover().longLease()) {
+                put(old.setAsideFor(replaced.id));
+            } else {
+                refund(old);
+            }
         }
         if (budgets.isEmpty()) {
             return;
@@ -227,6 +232,18 @@ public final class CoreHourTabs {
         giveBack(paid, forDebts);
         Query query = requireNonNull(leaseManager.decided(held).query());
         return tab.with(paid.unpledged(forDebts, CoreHours.deposit(query, accounts.estate())));
+    }
+
+    /** A replaced lease is about to be given up. What was set aside for it may also stand behind those that it had replaced. */
+    void drops(String id) {
+        Tab aside = byId.isEmpty() ? null : take(Tab.idAsideFor(id));
+        if (aside != null) {
+            leaseManager.replaced().predecessorsOf(id).stream()
+                    .map(Snapshot.HeldLease::id)
+                    .filter(earlier -> !byId.containsKey(Tab.idAsideFor(earlier)))
+                    .reduce((earlier, later) -> later)
+                    .ifPresentOrElse(earlier -> put(aside.setAsideFor(earlier)), () -> refund(aside));
+        }
     }
 
     void released(String id) {

@@ -40,6 +40,11 @@ final class KeptRoom implements ReplacedLeases.Listener {
         }
     }
 
+    @Override
+    public void drops(String id) {
+        tabs.drops(id);
+    }
+
     long millicoresOf(Claims kept) {
         return millicoresOf(onServers(kept));
     }

@@ -38,6 +38,9 @@ final class ReplacedLeases {
          * @param any false once no lease is kept for the line
          */
         void keeps(String id, Claims kept, boolean any);
+
+        /** Just before that lease's room is given up. */
+        default void drops(String id) {}
     }
 
     private static final class Line {
@@ -307,6 +310,7 @@ final class ReplacedLeases {
     }
 
     private void drop(HeldLease old) {
+        listener.drops(old.id());
         Line line = requireNonNull(lines.remove(old.id()));
         line.replaced.remove(old);
         byId.remove(old.id());

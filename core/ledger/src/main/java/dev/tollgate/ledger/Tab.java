@@ -145,6 +145,23 @@ public record Tab(
         return millicores == 0 ? RunTime.NEVER.ms() : (long) Math.min(1e15, 1e3 * amount / millicores);
     }
 
+    /** It holds only what has been paid, is never counted, and lasts until that replaced lease is given up. */
+    Tab setAsideFor(String replaced) {
+        return new Tab(
+                idAsideFor(replaced),
+                budgets,
+                new Room(false, 0, 0, 0, true),
+                prepaid,
+                cover,
+                countedAt,
+                RunTime.NEVER);
+    }
+
+    /** No query's ID has a space. */
+    static String idAsideFor(String replaced) {
+        return "aside for " + replaced;
+    }
+
     Tab with(Room next) {
         return new Tab(id, budgets, next, prepaid, cover, countedAt, dueAt);
     }

@@ -357,6 +357,21 @@ class PaidPromisesTest {
     }
 
     @Test
+    void aLargerReplacementUnderANewBudgetCannotSpendWhatALongPromiseRestsOn() {
+        TenantLimit child =
+                TenantLimit.named("t").parent("dept").maxDailyCoreHours(1.0).build();
+        regions = new Regions(TenantLimit.named("dept").build(), child);
+        String old = regions.admit(named(query(NA, 10, 300).withLeaseS(300)));
+        regions.setTenants(TenantLimit.named("dept").maxDailyCoreHours(100.0).build(), child);
+        String next = regions.admit(named(query(NA, 11, 1)).withReplaces(old));
+        regions.ask(next, new Request.Complete(next, null, "me"));
+
+        assertThat(regions.reasonFor(query(NA, 10, 300))).isEqualTo("over_budget");
+        regions.ask(old, new Request.Complete(old, null, "me"));
+        regions.admit(query(NA, 10, 350));
+    }
+
+    @Test
     @KnownBug("NEW5000")
     void timeInWhichACellCommitsNothingIsCharged() {
         String id = regions.admit(query(owner(), 1, 300).withLeaseS(1000));
