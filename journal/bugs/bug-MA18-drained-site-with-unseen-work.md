@@ -10,6 +10,6 @@ Status: fixed
 
 **Cost.** A drain cannot be confirmed during another cell's outage, even if that cell had nothing there. Asking the site's agent would not help: a holder that is paused has no claim there, and may come back.
 
-**What is left.** A fenced cell is taken to have no such work: [NEW5222](bug-NEW5222-fence-makes-a-busy-site-empty.md).
+This fix took a fenced cell to have no such work, which was [NEW5222](bug-NEW5222-fence-makes-a-busy-site-empty.md).
 
 **Test.** `OccupancyTest.aDrainingSiteIsNotEmptyWhileACellThatMayUseItsSpareIsSilent`.

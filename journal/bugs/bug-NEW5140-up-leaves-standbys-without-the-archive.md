@@ -1,6 +1,6 @@
 # `up --archive` leaves running standbys without the archive, and a restore loses their decisions
 
-Status: open
+Status: fixed
 
 Rank 1: it loses acknowledged decisions. It takes a cluster that `up` runs, a standby that comes to lead, and then the loss of the cell. `status` does report the archive as behind meanwhile.
 
@@ -21,8 +21,11 @@ All ten IDs get 410. The cell goes on deciding past its grace of 10 s, since the
 
 By reading, an interrupted `up --archive` does the same to voters. Run again, it finds the setting stored (`Setup.useArchive` returns false), and restarts nothing. The check that no replica runs while an archive moves also leaves out standbys.
 
-**A cure to try.** Restart every node that `keepsLog()`, and go by what each process runs with, not by whether the setting has changed. Also have a leader with no archive hand over once the log says that the cell has one, and take no grace from others. That covers a kit's host that missed its steps, too.
+**Fix.** `useArchive` takes every node that keeps a log. Each process carries a hash of its archive in its arguments, and those with another are restarted, so a second run finishes an interrupted one.
+A replica without the archive that its log names is unfit to lead, as one with a damaged file is. While it leads it has no grace, and so decides nothing. That also covers a kit's host that missed its steps.
 
-**Script.** `testing/bugs/scripts/standby_without_archive.py`. The control restarts the standby by hand.
+`configure` and the Kubernetes manifests go by a node's configured role, in which a standby is a replica, so they were right. The runbook's `jq` line for a fenced cell left its standbys in the monitoring, and is fixed.
 
-It showed in 2 of 2 runs, and the control held.
+**Cost.** If such a replica wins an election while an archive is being added, the cell's IDs get 503 until it has handed over.
+
+**Tests.** `ArchiveRolloutIT`, and `ArchiveGraceTest.aReplicaThatRunsWithoutTheArchiveDecidesNothingAndHandsTheLeadOn`.

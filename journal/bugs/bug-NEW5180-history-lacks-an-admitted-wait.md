@@ -1,6 +1,6 @@
 # NEW5180. `history` gives a query that was admitted after a wait its whole deadline
 
-Status: open
+Status: fixed
 
 **Found by.** A model's reading, while it fixed the bugs of the offline tools.
 
@@ -8,6 +8,8 @@ Status: open
 
 **Cause.** No event records how long a query waited. Its floor hints at that, but also allows for its tenant's overruns.
 
-**Cure to try.** Record the wait in `admit` and `reject`, at a new feature level, and date each line at its arrival. It was not tried.
+**Fix.** From feature level 6, an `admit` has `waited_s` if its query has a deadline and waited a second or more. `history` puts that in the line, as it does for a refusal. Older events stay as they are.
 
-**Expected failure.** `HistoryImportTest.aQueryThatWasAdmittedAfterAWaitKeepsOnlyTheRestOfItsDeadline`.
+**Lost,** by argument. Dating the line at its arrival, which would change the order of every trace. And recording every wait, which costs bytes in each record of an overloaded cell.
+
+**Tests.** `DeadlinesTest.theHistorySaysHowMuchOfItsDeadlineAQueryHadUsed` and `HistoryImportTest.aQueryThatWasAdmittedAfterAWaitKeepsOnlyTheRestOfItsDeadline`.

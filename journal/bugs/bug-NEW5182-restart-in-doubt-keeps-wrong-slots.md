@@ -1,6 +1,6 @@
 # NEW5182. A restart while the date is in doubt leaves counts at their wrong times
 
-Status: open
+Status: fixed
 
 **Found by.** A model's reading, while it fixed the bugs of the offline tools.
 
@@ -8,6 +8,6 @@ Status: open
 
 **Cause.** A checkpoint adds the stretches of [RD8](bug-RD8-outage-empties-the-refusals.md) up, since its format is frozen.
 
-**Cure to try.** Store the stretches at a new feature level.
+**Fix.** From feature level 6, a checkpoint keeps the stretches apart while the date is in doubt. At other times no correction can reach them, and it adds them up as before.
 
-**Expected failure.** `ActivityTest.countsMoveToTheirTrueDatesAfterARestartToo`.
+**Test.** `ActivityTest.countsMoveToTheirTrueDatesAfterARestartToo`.

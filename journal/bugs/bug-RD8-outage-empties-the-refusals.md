@@ -12,4 +12,4 @@ Status: fixed
 
 **Test.** `ActivityTest.aCorrectionAfterAnOutageLosesNoRefusalAndMovesOnlyTheMisdated` and `countsMoveToTheirTrueDates`, which replaces a test that asserted the loss.
 
-**What else was weighed.** Counting again from the history is exact, but would read the disk while the log is applied, for as long as the doubt lasted. A checkpoint does not keep stretches apart: [NEW5182](bug-NEW5182-restart-in-doubt-keeps-wrong-slots.md).
+**What else was weighed.** Counting again from the history is exact, but would read the disk while the log is applied, for as long as the doubt lasted. At first a checkpoint did not keep stretches apart: [NEW5182](bug-NEW5182-restart-in-doubt-keeps-wrong-slots.md).

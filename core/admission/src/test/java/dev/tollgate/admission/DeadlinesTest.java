@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.tollgate.model.Actual;
 import dev.tollgate.model.Decision;
+import dev.tollgate.model.Event;
 import dev.tollgate.model.Input;
 import dev.tollgate.model.Link;
 import dev.tollgate.model.Placement;
@@ -181,6 +182,20 @@ class DeadlinesTest {
         cell.submit(1, job("q", 10, 10).withFinishWithinS(60.0).withMaxWaitS(5), 10);
         assertThat(placementAt(7, "q").floor()).isZero();
         assertThat(cell.results.get("q").atS()).isBetween(6.0, 6.2);
+    }
+
+    @Test
+    void theHistorySaysHowMuchOfItsDeadlineAQueryHadUsed() {
+        cell.submit(0, job("full", 100, 30), 30);
+        cell.submit(1, job("q", 10, 10).withFinishWithinS(60.0).withMaxWaitS(5), 10);
+        cell.runUntil(7);
+
+        assertThat(cell.history.events().stream()
+                        .filter(Event.Admit.class::isInstance)
+                        .map(Event.Admit.class::cast))
+                .satisfiesExactly(
+                        full -> assertThat(full.waitedS()).isNull(),
+                        waiter -> assertThat(waiter.waitedS()).isBetween(5.0, 5.2));
     }
 
     @Test

@@ -19,6 +19,7 @@ final class EventJson {
     private static final byte[] ALREADY_PAID = literal(",'already_paid_usd':");
     private static final byte[] SHRINKS = literal(",'shrinks':");
     private static final byte[] CARRIED = literal(",'carried':");
+    private static final byte[] WAITED = literal(",'waited_s':");
     private static final byte[] CAUSE = literal(",'cause':");
     private static final byte[] ACTUAL = literal(",'actual':");
 
@@ -31,6 +32,7 @@ final class EventJson {
             out.ifSet(ALREADY_PAID, admit.alreadyPaidUsd(), JsonWriter::number);
             out.ifSet(SHRINKS, admit.shrinks(), JsonWriter::flag);
             out.ifSet(CARRIED, admit.carried(), (each, carried) -> each.map(carried, JsonWriter::whole));
+            out.ifSet(WAITED, admit.waitedS(), JsonWriter::number);
             out.raw('}');
         } else if (event instanceof Event.Reject reject) {
             begin(out, REJECT, event, reject.id()).ifSet(QUERY, reject.query(), QueryJson::write);

@@ -74,6 +74,7 @@ public sealed interface Entry {
      * @param shrinks true for a {@link Shrink}, whose claims follow from those of the query that it replaces
      * @param expectedS how long the leader expects it to run
      * @param mayBePolled only for {@link LevelTwoPromises}: true for a replacement that could wait
+     * @param waitedS as in {@link dev.tollgate.model.Event.Admit}. It is of {@link Capability#RECORDED_WAITS}.
      */
     record Admit(
             Query query,
@@ -83,8 +84,21 @@ public sealed interface Entry {
             @Nullable Long paidMicroUsd,
             @Nullable Boolean shrinks,
             @Nullable Double expectedS,
-            @Nullable Boolean mayBePolled)
+            @Nullable Boolean mayBePolled,
+            @Nullable Double waitedS)
             implements Entry {
+        public Admit(
+                Query query,
+                Decision.Admission decision,
+                @Nullable Map<String, Long> guaranteed,
+                @Nullable Claims carried,
+                @Nullable Long paidMicroUsd,
+                @Nullable Boolean shrinks,
+                @Nullable Double expectedS,
+                @Nullable Boolean mayBePolled) {
+            this(query, decision, guaranteed, carried, paidMicroUsd, shrinks, expectedS, mayBePolled, null);
+        }
+
         public Admit(Query query, Decision.Admission decision) {
             this(query, decision, null, null, null, null, null, null);
         }

@@ -314,7 +314,8 @@ final class QueryManager {
                 admit.decision(),
                 paid == 0 ? null : Double.valueOf(paid / 1e6),
                 admit.shrinks(),
-                old == null ? null : closedByName(claims)));
+                old == null ? null : closedByName(claims),
+                admit.waitedS()));
         coreHours.granted(held.id);
         leaseManager.changed(held);
         return held;

@@ -28,9 +28,6 @@ public record StatedTime(
     /** Two right clocks may differ by this, and even an idle leader logs its date far more often. */
     public static final long LEAST_ERROR_MS = 60_000;
 
-    /** The start of the year 9999. */
-    private static final long NO_END_MS = 253_370_764_800_000L;
-
     /** After that event, the log went from one date to the other. {@code passedMs} is null if no clock has measured that time. */
     public record Break(
             long afterSeq,
@@ -109,7 +106,7 @@ public record StatedTime(
         long fromMs = all.get(0).afterMs + byMs[0];
         // If the dates on both sides leave no room for an outage, the breaks between them need no measure.
         if (!knowsDate || (undatedUntilMs != 0 && !isSmall(fromMs - all.get(0).beforeMs))) {
-            undated.add(new Period(fromMs, knowsDate ? undatedUntilMs : NO_END_MS));
+            undated.add(new Period(fromMs, knowsDate ? undatedUntilMs : Chronology.NO_END_MS));
         }
         return new Chronology(corrections, outages, undated, settled.guessed());
     }

@@ -181,6 +181,12 @@ public enum Capability {
     /** Each replica notes in the archive which store it reads, so a restore can tell the original from a copy. */
     NOTED_READERS(FeatureLevel.SIX),
 
+    /** An admission says how much of its deadline the query had used. */
+    RECORDED_WAITS(FeatureLevel.SIX),
+
+    /** While the date is in doubt, a checkpoint keeps apart the counts that a correction may yet move. */
+    STORED_STRETCHES(FeatureLevel.SIX),
+
     /** A fence states what had been heard of its cell, and is refused if that has changed. */
     DATED_FENCES(FeatureLevel.SIX);
 

@@ -97,7 +97,18 @@ public record CapacityView(
             replicas = requireNonNullElse(replicas, List.of());
         }
 
-        public CellView(String name, long seq, boolean reachable, @Nullable String leader, boolean fenced, long live, long waiting, long admitted, long rejected, List<ReplicaView> replicas, List<ReplicaView> standbys) {
+        public CellView(
+                String name,
+                long seq,
+                boolean reachable,
+                @Nullable String leader,
+                boolean fenced,
+                long live,
+                long waiting,
+                long admitted,
+                long rejected,
+                List<ReplicaView> replicas,
+                List<ReplicaView> standbys) {
             this(name, seq, reachable, leader, fenced, live, waiting, admitted, rejected, replicas, standbys, 0);
         }
     }

@@ -22,6 +22,9 @@ public record Chronology(
         List<DateCorrection> guessed) {
     public static final Chronology NONE = new Chronology(List.of(), List.of(), List.of(), List.of());
 
+    /** The start of the year 9999, which ends a period that still goes on. */
+    public static final long NO_END_MS = 253_370_764_800_000L;
+
     private static final MathContext TWO_DIGITS = new MathContext(2, RoundingMode.DOWN);
 
     /** It includes its start, but not its end. */
@@ -37,6 +40,11 @@ public record Chronology(
 
     public Event correct(Event event) {
         return DateCorrection.apply(dateCorrections, event);
+    }
+
+    /** Whether the latest events are undated, so that a correction may yet come for them. */
+    public boolean endsUndated() {
+        return undated.stream().anyMatch(period -> period.toMs == NO_END_MS);
     }
 
     public boolean isUndated(Event corrected) {

@@ -32,7 +32,8 @@ public record DateCorrection(long afterSeq, long lastSeq, long byMs) {
                     admit.decision(),
                     admit.alreadyPaidUsd(),
                     admit.shrinks(),
-                    admit.carried());
+                    admit.carried(),
+                    admit.waitedS());
         }
         if (event instanceof Event.Reject reject) {
             return new Event.Reject(reject.seq(), time, reject.id(), reject.query(), reject.decision());

@@ -45,6 +45,7 @@ public sealed interface Event {
      * @param alreadyPaidUsd the part of its bill that the query which it replaces had paid, and not spent
      * @param shrinks true if it only keeps a part of that query's room, and counts against no quota or pool that that did not
      * @param carried what it keeps of that query's room with former owners, by the names of the closed resources
+     * @param waitedS how much of its deadline it had used, if it has one, and that was a second or more
      */
     record Admit(
             long seq,
@@ -54,8 +55,21 @@ public sealed interface Event {
             Decision.Admission decision,
             @Nullable Double alreadyPaidUsd,
             @Nullable Boolean shrinks,
-            @Nullable Map<String, Long> carried)
+            @Nullable Map<String, Long> carried,
+            @Nullable Double waitedS)
             implements Event {
+        public Admit(
+                long seq,
+                Instant time,
+                String id,
+                Query query,
+                Decision.Admission decision,
+                @Nullable Double alreadyPaidUsd,
+                @Nullable Boolean shrinks,
+                @Nullable Map<String, Long> carried) {
+            this(seq, time, id, query, decision, alreadyPaidUsd, shrinks, carried, null);
+        }
+
         public Admit(long seq, Instant time, String id, Query query, Decision.Admission decision) {
             this(seq, time, id, query, decision, null, null, null);
         }

@@ -6,7 +6,14 @@ import io.vertx.core.WorkerExecutor;
 import java.io.IOException;
 import java.nio.file.Path;
 
-record DiskFile(Path path, FileStamps stamps, FileStamps lastingStamps, boolean isImmutable, WorkerExecutor disk, Digests digests) implements StoredFile {
+record DiskFile(
+        Path path,
+        FileStamps stamps,
+        FileStamps lastingStamps,
+        boolean isImmutable,
+        WorkerExecutor disk,
+        Digests digests)
+        implements StoredFile {
     @Override
     public Future<String> digest() {
         return digests.of(path, stamps);

@@ -83,9 +83,7 @@ final class ExposedFiles implements Origin {
                         .check(object, read.route())
                         .compose(allowed -> buckets.find(
                                 object,
-                                last -> FileVersion.ofOwnCopy(last, site)
-                                        .etag()
-                                        .equals(wanted))))
+                                last -> FileVersion.ofOwnCopy(last, site).etag().equals(wanted))))
                 .orElseGet(() -> disk.executeBlocking(() -> onDisk(read), false));
     }
 
@@ -93,7 +91,13 @@ final class ExposedFiles implements Origin {
         ExposedFolders.Found found = folders.find(read);
         manifests.check(found.file(), read.route());
         FileStamps stamps = found.immutable() ? FileStamps.of(found.file()) : FileStamps.settled(found.file());
-        return new DiskFile(found.file(), stamps, found.immutable() ? stamps.byBirthOf(found.file()) : stamps, found.immutable(), disk, digests);
+        return new DiskFile(
+                found.file(),
+                stamps,
+                found.immutable() ? stamps.byBirthOf(found.file()) : stamps,
+                found.immutable(),
+                disk,
+                digests);
     }
 
     private static Future<Content> content(StoredFile file, FileVersion version, Read read) {

@@ -104,7 +104,9 @@ record FileVersion(FileStamps stamps, FileStamps lasting, String site, String ma
     /** The mark alone decides, since copies of the same bytes may keep their times with other precision. Release 0.6.0 made every own mark of the plain stamps. */
     private boolean isNamedBy(String etag) {
         return etag.startsWith("\"")
-                && (etag.endsWith("-" + mark + "\"") || etag.endsWith("-" + ownMark() + "\"") || etag.endsWith("-" + markOf(stamps, site) + "\""));
+                && (etag.endsWith("-" + mark + "\"")
+                        || etag.endsWith("-" + ownMark() + "\"")
+                        || etag.endsWith("-" + markOf(stamps, site) + "\""));
     }
 
     private boolean isLaterThan(Date date) {

@@ -97,7 +97,8 @@ final class PinnedVersions {
     /** HTTP libraries escape and tidy a path in their own ways. Each byte becomes one character, since a name need not be UTF-8. */
     static String oneSpellingOf(String path) {
         try {
-            String[] names = URLDecoder.decode(path.replace("+", "%2B"), ISO_8859_1).split("/", -1);
+            String[] names =
+                    URLDecoder.decode(path.replace("+", "%2B"), ISO_8859_1).split("/", -1);
             return Stream.of(names)
                     .filter(name -> !name.isEmpty() && !name.equals("."))
                     .collect(Collectors.joining("/"));

@@ -45,7 +45,8 @@ final class ServedVersions {
 
     /** Pins that mark if the file has none of its kind. */
     private boolean isFirst(Read read, String mark) {
-        UUID file = PinnedVersions.hashOf(read.route().flow(), "" + mark.length(), PinnedVersions.oneSpellingOf(read.path()));
+        UUID file = PinnedVersions.hashOf(
+                read.route().flow(), "" + mark.length(), PinnedVersions.oneSpellingOf(read.path()));
         return isFirst(file, PinnedVersions.hashOf(mark).getMostSignificantBits());
     }
 

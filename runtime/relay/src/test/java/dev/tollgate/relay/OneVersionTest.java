@@ -108,7 +108,8 @@ class OneVersionTest {
     void aFirstReadThatNamesItsVersionPinsIt(String earlierRoutes, String routes, String restarted) throws Exception {
         rig.admit("earlier", FAST_KBPS, 60, earlierRoutes.split(" ", -1));
         rig.admit("q", FAST_KBPS, 60, routes.split(" ", -1));
-        String etag = rig.get("c", "earlier" + FILE).headers().firstValue("ETag").orElseThrow();
+        String etag =
+                rig.get("c", "earlier" + FILE).headers().firstValue("ETag").orElseThrow();
         for (int read = 0; read < 8; read++) { // By each of its routes.
             assertThat(rig.get("c", "q" + FILE, "If-Match", etag).statusCode()).isEqualTo(200);
         }
@@ -123,7 +124,8 @@ class OneVersionTest {
     @Test
     void aConditionThatFailsPinsNothing() throws Exception {
         rig.admit("q", FAST_KBPS, 60, "ac");
-        assertThat(rig.get("c", "q" + FILE, "If-Match", "\"other\"").statusCode()).isEqualTo(412);
+        assertThat(rig.get("c", "q" + FILE, "If-Match", "\"other\"").statusCode())
+                .isEqualTo(412);
         replace("new");
 
         assertThat(range("c", "q")).isEqualTo(206);

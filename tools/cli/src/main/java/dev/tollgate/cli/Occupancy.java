@@ -94,7 +94,8 @@ final class Occupancy {
         if (resource.capacity() == 0 && excess <= 0 && !mayRunUnseen(resource).isEmpty()) {
             CapacityView.CellView cell = mayRunUnseen(resource).get(0);
             return cell.fenced()
-                    ? "work of the fenced cell " + cell.name() + " may run there on spare for " + cell.leasesEndInS() + " s more"
+                    ? "work of the fenced cell " + cell.name() + " may run there on spare for " + cell.leasesEndInS()
+                            + " s more"
                     : "work of the silent cell " + cell.name() + " may run there on spare";
         }
         return excess > 0 ? Wording.amount(resource.name(), excess) + " to go" : "its cell has yet to hear of it";

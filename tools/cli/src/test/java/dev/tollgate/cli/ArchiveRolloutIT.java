@@ -24,7 +24,8 @@ class ArchiveRolloutIT {
     @Test
     void replicasAndStandbysRestartOnceForAnArchiveThoughARunWasInterrupted(@TempDir Path folder) throws Exception {
         Topology one = new Topology(List.of(new Site("a", "eu", 10, 10)), List.of());
-        Options options = new Options(one, 1, 3, null, null, null, false, null, null, Map.of(), new Resilience(null, 1, null));
+        Options options =
+                new Options(one, 1, 3, null, null, null, false, null, null, Map.of(), new Resilience(null, 1, null));
         ArchiveChoice archive = new ArchiveChoice("file://" + Files.createDirectory(folder.resolve("archive")), null);
         try (LocalCluster cluster = LocalCluster.up(folder.resolve("cluster"), options)) {
             List<Long> first = replicaPids(cluster);
@@ -42,6 +43,9 @@ class ArchiveRolloutIT {
     }
 
     private static List<Long> replicaPids(LocalCluster cluster) throws IOException {
-        return cluster.nodes().nodes().stream().filter(Node::keepsLog).map(Node::pid).toList();
+        return cluster.nodes().nodes().stream()
+                .filter(Node::keepsLog)
+                .map(Node::pid)
+                .toList();
     }
 }

@@ -75,7 +75,8 @@ class OccupancyTest {
                         "a", 0, 0, 0, 0, 0, "all", true, CapacityView.Figures.FRESH, null, 0, 0, 0)),
                 List.of(
                         new CapacityView.CellView("all", 0, true, null, false, 0, 0, 0, 0, List.of(), List.of()),
-                        new CapacityView.CellView("far", 0, false, null, fenced, 0, 0, 0, 0, List.of(), List.of(), leasesEndInS)),
+                        new CapacityView.CellView(
+                                "far", 0, false, null, fenced, 0, 0, 0, 0, List.of(), List.of(), leasesEndInS)),
                 List.of()));
     }
 

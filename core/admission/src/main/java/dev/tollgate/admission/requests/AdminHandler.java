@@ -362,7 +362,9 @@ public final class AdminHandler {
     private CellReport.Contact contact(Peer peer) {
         long quietMs = (context.time().now() - peer.heardAt()) / Timeline.MILLISECOND;
         String seen = states.estate().has(Capability.DATED_FENCES) ? peers.seenOf(peer.cell) : null;
-        Long leasesEndInMs = seen != null && states.ledger().fenced(peer.cell) ? Long.valueOf(fencedLeases.endInMs(peer.cell)) : null;
+        Long leasesEndInMs = seen != null && states.ledger().fenced(peer.cell)
+                ? Long.valueOf(fencedLeases.endInMs(peer.cell))
+                : null;
         return new CellReport.Contact(peer.cell, peer.silent(), peer.latest() != null, quietMs, seen, leasesEndInMs);
     }
 

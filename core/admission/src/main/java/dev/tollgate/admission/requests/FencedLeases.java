@@ -52,7 +52,9 @@ final class FencedLeases {
             Custody.Closing closing = ledger.custody().closingOf(move, estate, ledger.cell());
             endMs = closing == null ? endMs : Math.min(endMs, closing.runOutAtMs(fenced, fences));
             // The log does not date a word that came after its move had drained, so that counts from now.
-            endMs = Math.min(endMs, Fences.runOutAtMs(ledger.clockMs(), estate.moves().get(move).leasesEndInS(fenced)));
+            endMs = Math.min(
+                    endMs,
+                    Fences.runOutAtMs(ledger.clockMs(), estate.moves().get(move).leasesEndInS(fenced)));
         }
         return endMs - ledger.clockMs();
     }

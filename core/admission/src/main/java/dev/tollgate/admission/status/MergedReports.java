@@ -205,7 +205,8 @@ final class MergedReports {
                 reports.stream().anyMatch(report -> report.fencedCells().contains(cell));
         CellReport report = byCell.get(cell);
         return report == null
-                ? new CellView(nameOf(cell), 0, false, null, fenced, 0, 0, 0, 0, List.of(), List.of(), leasesEndInS(cell))
+                ? new CellView(
+                        nameOf(cell), 0, false, null, fenced, 0, 0, 0, 0, List.of(), List.of(), leasesEndInS(cell))
                 : new CellView(
                         nameOf(cell),
                         report.tally().events(),

@@ -4,6 +4,7 @@ import static dev.tollgate.model.ActivityView.OTHER_TENANTS;
 import static dev.tollgate.model.ActivityView.SLOTS;
 import static dev.tollgate.model.ActivityView.SLOT_MS;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.admission.requests.MemoryBudget;
 import dev.tollgate.ledger.Batch;
@@ -16,6 +17,7 @@ import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot;
 import dev.tollgate.model.ActivityView;
 import dev.tollgate.model.Amounts;
+import dev.tollgate.model.Capability;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.DateCorrection;
@@ -81,14 +83,15 @@ public final class Activity implements History {
     /** A stretch of the history, with both ends. */
     record Span(long firstSeq, long lastSeq) {}
 
-    /** What a checkpoint keeps. It is a stored format. */
+    /** What a checkpoint keeps. It is a stored format. It has {@code sinceSeq} only if it keeps stretches apart. */
     public record Stored(
             long lastSeq,
             long sinceMs,
             long lastBatchMs,
             List<Running> running,
             List<TenantDay.Stored> tenants,
-            Incidents.Stored incidents) {}
+            Incidents.Stored incidents,
+            @Nullable Long sinceSeq) {}
 
     private final History history;
     private final RunningOrder running = new RunningOrder();
@@ -101,6 +104,8 @@ public final class Activity implements History {
     private long sinceMs;
     private long lastBatchMs;
     private boolean heldLeases;
+    private int featureLevel;
+    private boolean dateIsInDoubt;
     private volatile List<DateCorrection> corrections;
 
     /** The events after this one are counted apart, since a correction of dates may begin there. */
@@ -117,9 +122,12 @@ public final class Activity implements History {
         stretchSeq = lastSeq;
         EventDates dates = ledger.log().eventDates();
         corrections = dates == null ? List.of() : dates.chronology().dateCorrections();
+        dateIsInDoubt = dates != null && dates.chronology().endsUndated();
+        featureLevel = ledger.charter().featureLevel();
         String cell = ledger.charter().cells().get(ledger.cell()).name();
         if (stored != null && stored.lastSeq == lastSeq) {
             sinceMs = stored.sinceMs;
+            sinceSeq = requireNonNullElse(stored.sinceSeq, TenantDay.SETTLED);
             lastBatchMs = stored.lastBatchMs;
             stored.tenants.forEach(day -> tenants.put(day.tenant(), open(day)));
             countUnlisted();
@@ -191,6 +199,7 @@ public final class Activity implements History {
     @Override
     public synchronized void redated(Chronology before, Chronology after) {
         corrections = after.dateCorrections();
+        dateIsInDoubt = after.endsUndated();
         LongUnaryOperator movedMs = seq ->
                 DateCorrection.byMs(after.dateCorrections(), seq) - DateCorrection.byMs(before.dateCorrections(), seq);
         long laterMs = movedMs.applyAsLong(lastSeq);
@@ -266,6 +275,7 @@ public final class Activity implements History {
                     .refused(nowMs, reject.decision().reason(), lastSeq);
         } else if (event instanceof Event.Amend amend) {
             listedTenants = listedIn(amend.charter());
+            featureLevel = amend.charter().featureLevel();
             countUnlisted();
         }
     }
@@ -296,13 +306,17 @@ public final class Activity implements History {
     }
 
     public synchronized Stored stored() {
+        boolean apart = dateIsInDoubt && Capability.STORED_STRETCHES.isIn(featureLevel);
         return new Stored(
                 lastSeq,
                 sinceMs,
                 lastBatchMs,
                 running.after(Long.MIN_VALUE).toList(),
-                tenants.values().stream().map(TenantDay::stored).toList(),
-                incidents.stored());
+                tenants.values().stream()
+                        .map(day -> apart ? day.storedByStretch() : day.stored())
+                        .toList(),
+                incidents.stored(),
+                apart ? Long.valueOf(sinceSeq) : null);
     }
 
     /** This cell's part of the day that begins at {@code from}, for one tenant or for all. */

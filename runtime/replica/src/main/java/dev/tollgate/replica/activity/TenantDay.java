@@ -2,6 +2,7 @@ package dev.tollgate.replica.activity;
 
 import static dev.tollgate.model.ActivityView.SLOTS;
 import static dev.tollgate.model.ActivityView.SLOT_MS;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.model.ActivityView;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** What one tenant's queries hold in a cell now, and their counts for each slot of the last day. */
 final class TenantDay {
@@ -51,8 +53,22 @@ final class TenantDay {
         }
     }
 
-    /** What is held is not stored, since it follows from the running queries. */
-    record Stored(String tenant, long accruedAtMs, List<Slot> slots) {}
+    /**
+     * What is held is not stored, since it follows from the running queries.
+     *
+     * @param stretches the counts that are not in {@code slots}, since a correction may yet move them
+     */
+    record Stored(
+            String tenant,
+            long accruedAtMs,
+            List<Slot> slots,
+            @Nullable List<StoredStretch> stretches) {
+        Stored(String tenant, long accruedAtMs, List<Slot> slots) {
+            this(tenant, accruedAtMs, slots, null);
+        }
+    }
+
+    record StoredStretch(long afterSeq, List<Slot> slots) {}
 
     /** The counts of the events after that one, up to the next stretch. A correction of dates moves a stretch as a whole. */
     private static final class Stretch {
@@ -65,6 +81,13 @@ final class TenantDay {
 
         void add(Slot counts, long number) {
             slots.computeIfAbsent(number, Slot::numbered).add(counts);
+        }
+
+        /** With copies, since a checkpoint is written while the counts go on. */
+        StoredStretch stored() {
+            Stretch copy = new Stretch(afterSeq);
+            slots.forEach((number, slot) -> copy.add(slot, number));
+            return new StoredStretch(afterSeq, List.copyOf(copy.slots.values()));
         }
     }
 
@@ -89,6 +112,10 @@ final class TenantDay {
         tenant = stored.tenant;
         accruedAtMs = stored.accruedAtMs;
         stored.slots.forEach(slot -> stretches.get(0).slots.put(slot.number, slot));
+        for (StoredStretch apart : requireNonNullElse(stored.stretches, List.<StoredStretch>of())) {
+            stretches.add(new Stretch(apart.afterSeq));
+            apart.slots.forEach(slot -> current().slots.put(slot.number, slot));
+        }
     }
 
     /** Keeps the counts of later events apart. What is held is first counted until that time. */
@@ -118,6 +145,11 @@ final class TenantDay {
 
     Stored stored() {
         return new Stored(tenant, accruedAtMs, List.copyOf(slots().values()));
+    }
+
+    Stored storedByStretch() {
+        List<StoredStretch> all = stretches.stream().map(Stretch::stored).toList();
+        return new Stored(tenant, accruedAtMs, all.get(0).slots, List.copyOf(all.subList(1, all.size())));
     }
 
     TenantDay copy() {

@@ -26,7 +26,6 @@ import dev.tollgate.model.QueryList.State;
 import dev.tollgate.model.TenantLimit;
 import dev.tollgate.model.Topology;
 import dev.tollgate.replica.Samples;
-import dev.tollgate.testing.KnownBug;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,7 +49,6 @@ class ActivityTest {
     private long seq;
 
     @Test
-    @KnownBug("NEW5182")
     void countsMoveToTheirTrueDatesAfterARestartToo() {
         apply(new Entry.TimeStated(true, 0, null, false, List.of(), List.of()));
         refuse("q", "a", "congested");

@@ -148,10 +148,8 @@ public final class LocalCluster implements AutoCloseable {
 
     /** For what all replicas share, such as their archive. */
     public NodeConfig anyReplicaConfig() throws IOException {
-        Node replica = nodes().nodes().stream()
-                .filter(Node::keepsLog)
-                .findFirst()
-                .orElseThrow();
+        Node replica =
+                nodes().nodes().stream().filter(Node::keepsLog).findFirst().orElseThrow();
         return ConfigFile.read(folder.config(replica.name()));
     }
 

@@ -1,6 +1,7 @@
 package dev.tollgate.analysis.querylog;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.tollgate.analysis.querylog.SortedRows.Row;
 import dev.tollgate.formats.Json;
@@ -258,7 +259,7 @@ public final class HistoryImport implements Closeable {
             held = query.id();
             double runsS =
                     stages.hasNext() ? untilNextS(stage, query) + ReplaySummary.PROMPT_S : lastRunsS(line, query);
-            add(query, stage.admit.time().plusNanos(place++), runsS, 0);
+            add(query, stage.admit.time().plusNanos(place++), runsS, requireNonNullElse(stage.admit.waitedS(), 0.0));
             for (Iterator<Event.Reject> refusals = stage.refusals.iterator(); refusals.hasNext(); ) {
                 Event.Reject refusal = refusals.next();
                 Query resize = named(requireNonNull(refusal.query()), ids.next(), held);

@@ -22,7 +22,6 @@ import dev.tollgate.replay.Replay;
 import dev.tollgate.replay.ReplayObserver;
 import dev.tollgate.replay.ReplayOptions;
 import dev.tollgate.replay.ReplaySummary;
-import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
@@ -102,11 +101,10 @@ class HistoryImportTest {
     }
 
     @Test
-    @KnownBug("NEW5180")
     void aQueryThatWasAdmittedAfterAWaitKeepsOnlyTheRestOfItsDeadline() throws IOException {
-        // Nothing else is held, and yet it has a floor of a half for 10 s of work. So 20 s of its 60 were left.
-        TraceLine line = trace(admitAt(0.5, 40, query("q", "t", 1).withFinishWithinS(60.0)), release(60, "q"))
-                .get(0);
+        Event.Admit plain = (Event.Admit) admitAt(0.5, 40, query("q", "t", 1).withFinishWithinS(60.0));
+        Event admit = new Event.Admit(0, plain.time(), "q", plain.query(), plain.decision(), null, null, null, 40.0);
+        TraceLine line = trace(admit, release(60, "q")).get(0);
 
         assertThat(line.withWaitLeft(estate(20)).query().finishWithinS()).isLessThan(21);
     }

@@ -282,9 +282,7 @@ public final class Fitness {
             transferredNanos = System.nanoTime();
             // One that only has a defect may stand, and would be elected again.
             log.transferLeadership(why != null ? null : fit.get(0), TRANSFER_MS);
-            LOG.warn(
-                    "Giving up the lead: {}.",
-                    why != null ? why : defect != null ? defect : "it keeps failing");
+            LOG.warn("Giving up the lead: {}.", why != null ? why : defect != null ? defect : "it keeps failing");
         }
     }
 
