@@ -141,8 +141,8 @@ spec:
     # Whoever drains nodes may name a pod's own grace, which can be 0.
     - expression: >-
         object.?deleteOptions.?gracePeriodSeconds.orValue(1) != 0
-        || authorizer.group('').resource('pods').subresource('status').namespace(request.namespace).check('patch').allowed()
-        || ['update', 'patch'].exists(verb, authorizer.group('').resource('nodes').check(verb).allowed())
+        || authorizer.group('').resource('nodes').check('update').allowed()
+        || authorizer.group('').resource('nodes').check('patch').allowed()
       message: A forced eviction would free the pod's room while it still runs. Use --grace-period=1.
 ---
 apiVersion: admissionregistration.k8s.io/v1

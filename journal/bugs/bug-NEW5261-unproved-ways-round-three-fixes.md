@@ -27,6 +27,6 @@ Setting each stage's allowance aside would need no wait. But the first stage wou
 
 An eviction deletes its pod without passing the policy for deletions. On a real control plane, a tenant's eviction with `gracePeriodSeconds: 0` got 201.
 
-**Fix.** A policy denies it, unless the caller may report on pods or change nodes, as kubelets, administrators and autoscalers may. It covers every pod of an enforced namespace, since an eviction does not show its pod.
+**Fix.** A policy denies it, unless the caller may change nodes, as administrators and autoscalers may. It covers every pod of an enforced namespace, since an eviction does not show its pod.
 
 **Test.** `testing/kubernetes/trial a_tenant_cannot_evict_with_no_grace`.
