@@ -60,7 +60,7 @@ class DepartureTest {
         }
     }
 
-    private static int settledLeader(TestCell cell, int size) {
+    static int settledLeader(TestCell cell, int size) {
         cell.admit("before", 3);
         cell.awaitAgreement();
         TestCell.awaitTrue(() -> IntStream.range(0, size).mapToObj(cell::get).allMatch(DepartureTest::isFitToLead));

@@ -225,7 +225,7 @@ public final class Consensus implements AutoCloseable {
         return engine.participant.fitness.vitals().supply();
     }
 
-    /** Why it neither votes nor answers, or is not safe to restart. Null once it has caught up and is sealed. */
+    /** Why it neither votes nor answers, or is not safe to restart. Null once it has applied its log and is sealed. */
     public @Nullable String obstacle() {
         if (engine.participant.isIdle()) {
             return engine.participant.obstacle();
@@ -234,7 +234,8 @@ public final class Consensus implements AutoCloseable {
         String obstacle = copying != null ? copying : engine.participant.obstacle();
         obstacle = obstacle != null ? obstacle : engine.participant.ledgerCheck.obstacle();
         // An operator restarts what is ready, and a cell with most of its folders unsealed would wait for an override.
-        return obstacle == null && engine.participant.awaitsSeal() ? "it has yet to seal its folder" : obstacle;
+        obstacle = obstacle == null && engine.participant.awaitsSeal() ? "it has yet to seal its folder" : obstacle;
+        return obstacle != null ? obstacle : engine.participant.lagNow().obstacle();
     }
 
     /** The last entry that is known here to be committed. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.ratis.util.function.CheckedSupplier;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +49,9 @@ public final class ElectionTimer {
     /** A sick replica gives the others their turns first, and still stands if none of them can win. */
     private static final long SICK_WAITS_MS = 6 * TURN_MS;
 
+    /** So does one that is behind in applying its log. It waits longer, since even a sick one would decide sooner. */
+    private static final long BEHIND_WAITS_MS = 2 * SICK_WAITS_MS;
+
     /** A longer gap between two steps means that this process was held up. */
     private static final long STALL_MS = 600;
 
@@ -63,18 +67,20 @@ public final class ElectionTimer {
     private final LeaderContact contact;
     private final StatusPoller poller;
     private final Fitness fitness;
+    private final BooleanSupplier isBehind;
     private final AtomicInteger votesUnderWay = new AtomicInteger();
     private long steppedNanos = System.nanoTime();
     private long unableNanos = steppedNanos;
     private volatile long dueTerm;
     private volatile long allowedTerm;
 
-    public ElectionTimer(LocalLog log, RestartRule rule, LeaderContact contact, StatusPoller poller, Fitness fitness) {
+    public ElectionTimer(LocalLog log, RestartRule rule, LeaderContact contact, StatusPoller poller, Fitness fitness, BooleanSupplier isBehind) {
         this.log = log;
         this.rule = rule;
         this.contact = contact;
         this.poller = poller;
         this.fitness = fitness;
+        this.isBehind = isBehind;
     }
 
     /** Ratis's own timer starts the elections that {@link LocalLog#standNow} cannot, and asks here first. */
@@ -247,21 +253,35 @@ public final class ElectionTimer {
         return least == null || !candidateLast.reaches(least);
     }
 
-    /** Two candidates at once would split the vote, so each better-ranked one that might win goes first. */
+    /**
+     * Two candidates at once would split the vote, so each better one that might win goes first. One that has applied its log
+     * is better than one that has not. Otherwise their ranks decide.
+     */
     private long turnMs(Members members, Map<String, Poll> polls, LeaderContact.Sign sign) {
         long turnMs = contact.hasHadLeader() || members.self().equals(members.preferred()) ? 0 : HEAD_START_MS;
         if (fitness.defers(members)) {
             turnMs += SICK_WAITS_MS;
         }
+        boolean behind = isBehind.getAsBoolean();
+        boolean yields = false;
         for (String other : members.others()) {
             Poll poll = polls.get(other);
-            if (members.outranks(other, members.self())
-                    && !other.equals(sign.leader())
-                    && mightWin(other, members, polls, sign)) {
+            if (other.equals(sign.leader()) || !mightWin(other, members, polls, sign)) {
+                continue;
+            }
+            if (saysOtherwise(poll, behind)) {
+                yields |= behind;
+            } else if (members.outranks(other, members.self())) {
                 turnMs += TURN_MS + (poll == null ? 0 : poll.tookMs());
             }
         }
-        return turnMs;
+        return turnMs + (yields ? BEHIND_WAITS_MS : 0);
+    }
+
+    /** A replica of an earlier release does not say whether it is behind, and goes by rank alone. */
+    private static boolean saysOtherwise(@Nullable Poll poll, boolean behind) {
+        PeerStatus status = poll == null ? null : poll.status();
+        return status != null && Boolean.valueOf(!behind).equals(status.details().behind());
     }
 
     private boolean mightWin(String rival, Members members, Map<String, Poll> polls, LeaderContact.Sign sign) {

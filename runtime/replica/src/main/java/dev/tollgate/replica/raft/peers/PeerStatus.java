@@ -38,6 +38,7 @@ public record PeerStatus(long incarnation, long term, Position last, boolean cur
      * @param vitals null from release 0.5.0 or earlier
      * @param lineup null in a cell that has never had standbys
      * @param graceLeftMs how much longer the cell may go on without its archive. Null from release 0.5.0.
+     * @param behind its ledger has much of its log left to apply. Null from release 0.6.0 or earlier.
      */
     public record Details(
             boolean leads,
@@ -58,7 +59,8 @@ public record PeerStatus(long incarnation, long term, Position last, boolean cur
             boolean resting,
             @Nullable Vitals vitals,
             @Nullable StoredLineup lineup,
-            @Nullable Long graceLeftMs) {}
+            @Nullable Long graceLeftMs,
+            @Nullable Boolean behind) {}
 
     /**
      * How far the restart rule lets it take part.
