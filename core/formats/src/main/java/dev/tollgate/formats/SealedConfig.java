@@ -1,5 +1,7 @@
 package dev.tollgate.formats;
 
+import java.util.function.Predicate;
+import java.util.List;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -27,36 +29,53 @@ final class SealedConfig {
             .disable(SerializationFeature.FLUSH_AFTER_WRITE_VALUE)
             .build();
 
+    /** A smaller one is written or read in about a millisecond. */
+    private static final int LEAST_KEPT_BYTES = 64 << 10;
+
     private record Kept(ClusterConfig config, byte[] sealed) {}
 
-    /** Each sync of a node carries the configuration, and an {@link Outsized} one takes about a second either way. */
-    private static volatile @Nullable Kept lastSealed;
+    /**
+     * Each sync of a node carries the configuration, and one with thousands of tenants would hold up its event loop every
+     * time. Two are kept, since both are sent during an edit.
+     */
+    private static final class Recent {
+        private volatile List<Kept> kept = List.of();
 
-    private static volatile @Nullable Kept lastOpened;
+        @Nullable
+        Kept find(Predicate<Kept> wanted) {
+            return kept.stream().filter(wanted).findFirst().orElse(null);
+        }
+
+        synchronized void keep(Kept latest) {
+            if (latest.sealed.length >= LEAST_KEPT_BYTES) {
+                Kept other = find(one -> one.config.version() != latest.config.version());
+                kept = other == null ? List.of(latest) : List.of(latest, other);
+            }
+        }
+    }
+
+    private static final Recent SEALED = new Recent();
+
+    /** Apart from those, so that whoever reads gets only what the bytes hold. */
+    private static final Recent OPENED = new Recent();
 
     private SealedConfig() {}
 
     private static byte[] seal(ClusterConfig config) throws IOException {
-        Kept kept = lastSealed;
-        if (kept != null && kept.config.equals(config)) {
-            return kept.sealed;
-        }
-        byte[] sealed = Outsized.pack(PLAIN.writeValueAsBytes(config));
-        if (Outsized.isPacked(sealed)) {
-            lastSealed = new Kept(config, sealed);
-        }
+        Kept kept = SEALED.find(one -> one.config.version() == config.version() && one.config.equals(config));
+        byte[] sealed = kept != null ? kept.sealed : Outsized.pack(PLAIN.writeValueAsBytes(config));
+        // Also after a hit, since the next comparison is free if it is with the very same object.
+        SEALED.keep(new Kept(config, sealed));
         return sealed;
     }
 
     private static ClusterConfig open(byte[] sealed) throws IOException {
-        Kept kept = lastOpened;
-        if (kept != null && Arrays.equals(kept.sealed, sealed)) {
+        Kept kept = OPENED.find(one -> Arrays.equals(one.sealed, sealed));
+        if (kept != null) {
             return kept.config;
         }
         ClusterConfig config = PLAIN.readValue(Outsized.unpack(sealed, Long.MAX_VALUE), ClusterConfig.class);
-        if (Outsized.isPacked(sealed)) {
-            lastOpened = new Kept(config, sealed);
-        }
+        OPENED.keep(new Kept(config, sealed));
         return config;
     }
 

@@ -257,7 +257,7 @@ final class Accounts {
             return new Outcome.Refused("a later topology is already in force");
         }
         Estate before = estate;
-        estate = new Estate(config);
+        estate = before.next(config);
         raises = GuaranteeRaise.knownUnder(estate, GuaranteeRaise.after(raises, before, estate));
         setCustody(custody.amended(before, estate, cell, clockMs));
         fences = fences.grownTo(estate.cellCount());

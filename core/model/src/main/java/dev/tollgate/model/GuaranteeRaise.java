@@ -20,6 +20,8 @@ public record GuaranteeRaise(String pool, long millicores) {
         List<GuaranteeRaise> raised = new ArrayList<>();
         List<GuaranteeRaise> lowered = new ArrayList<>();
         IntStream.range(0, after.resourceCount())
+                .filter(index ->
+                        index >= before.resourceCount() || !after.resource(index).equals(before.resource(index)))
                 .mapToObj(after::resource)
                 .filter(resource -> resource.isPool() && !Guarantees.isShared(resource.name()))
                 .filter(pool -> after.successor(after.resourceIndex(pool.name())) == after.resourceIndex(pool.name()))

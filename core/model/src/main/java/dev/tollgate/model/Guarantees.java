@@ -34,12 +34,15 @@ public final class Guarantees {
 
     /** Of a pool that is not the shared one. */
     public static String tenantOf(String pool) {
-        return pool.split(":", 3)[2];
+        return pool.substring(pool.indexOf(':', pool.indexOf(':') + 1) + 1);
     }
 
     /** Null if the name is not a pool's. */
     static @Nullable String siteOf(String resource) {
-        return resource.startsWith(SHARED) || resource.startsWith(GUARANTEED) ? resource.split(":", 3)[1] : null;
+        if (resource.startsWith(GUARANTEED)) {
+            return resource.substring(GUARANTEED.length(), resource.indexOf(':', GUARANTEED.length()));
+        }
+        return resource.startsWith(SHARED) ? resource.substring(SHARED.length()) : null;
     }
 
     /** Throws an {@link InvalidInputException} if the resources have gained guarantees, and have too many. */
@@ -60,41 +63,26 @@ public final class Guarantees {
                 .count();
     }
 
-    /** The millicores of each pool. */
-    static Map<String, Long> pools(Topology topology) {
-        Map<String, Long> pools = new LinkedHashMap<>();
-        Map<String, Long> promised = new HashMap<>();
-        for (TenantLimit tenant : topology.tenants()) {
-            tenant.guaranteedCores().forEach((site, cores) -> {
-                pools.put(ownPool(site, tenant.name()), Math.round(cores * 1e3));
-                promised.merge(site, Math.round(cores * 1e3), Long::sum);
-            });
-        }
-        for (Site site : topology.sites()) {
-            Long taken = promised.get(site.name());
-            if (taken != null) {
-                pools.put(sharedPool(site.name()), Math.max(0, site.millicores() - taken));
-            }
-        }
-        return pools;
-    }
-
     /** Throws an {@link InvalidInputException} if a site is unknown, or is promised more cores than it has. */
     static void check(List<Site> sites, List<TenantLimit> tenants) {
         Map<String, Long> left = new HashMap<>();
         sites.forEach(site -> left.put(site.name(), 1000L * site.servers() * site.coresPerServer()));
         for (int i = 0; i < tenants.size(); i++) {
-            String field = "tenants[" + i + "].guaranteed_cores";
+            int index = i;
             tenants.get(i).guaranteedCores().forEach((site, cores) -> {
                 if (!left.containsKey(site)) {
-                    throw Require.unknownSite(field, site, sites);
+                    throw Require.unknownSite(fieldOf(index), site, sites);
                 }
                 if (left.merge(site, -Math.round(cores * 1e3), Long::sum) < 0) {
                     throw new InvalidInputException(
-                            field + "." + site,
+                            fieldOf(index) + "." + site,
                             "takes the guarantees there past the site's cores. Lower them, or add servers.");
                 }
             });
         }
+    }
+
+    private static String fieldOf(int tenant) {
+        return "tenants[" + tenant + "].guaranteed_cores";
     }
 }

@@ -1,5 +1,6 @@
 package dev.tollgate.model;
 
+import java.util.List;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -33,18 +34,15 @@ public final class KeptCores {
     }
 
     /** The capacities, by the resources' names. */
-    static Map<String, Long> quotas(Topology topology) {
+    static Map<String, Long> quotas(List<TenantLimit> tenants, TenantTree tree) {
         Map<String, Long> quotas = new LinkedHashMap<>();
-        if (topology.tenants().stream().noneMatch(KeptCores::mayNeedAny)) {
-            return quotas;
-        }
-        TenantTree tree = new TenantTree(topology);
-        for (TenantLimit limit : topology.tenants()) {
+        for (TenantLimit limit : tenants) {
             long kept = mayNeedAny(limit) ? guaranteed(limit) : 0;
+            String keptName = kept > 0 ? keptFor(limit.name()) : "";
             for (Tenant above = tree.of(limit.name()).parent(); kept > 0 && above != null; above = above.parent()) {
                 Double most = above.rules().maxCores();
                 if (most != null) {
-                    quotas.put(keptFor(limit.name()), kept);
+                    quotas.put(keptName, kept);
                     String rest = restOf(above.name());
                     quotas.put(rest, Math.max(0, quotas.getOrDefault(rest, Math.round(most * 1e3)) - kept));
                 }

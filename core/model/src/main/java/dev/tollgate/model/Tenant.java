@@ -20,10 +20,11 @@ public final class Tenant {
 
     Tenant(TenantLimit own, @Nullable Tenant parent) {
         this.parent = parent;
-        rules = parent == null ? own : inherit(own, parent.rules);
-        levels = parent == null
-                ? List.of(own)
-                : Stream.concat(Stream.of(own), parent.levels.stream()).toList();
+        rules = parent == null || !passesAnyDown(parent.rules) ? own : inherit(own, parent.rules);
+        List<TenantLimit> upwards = new ArrayList<>(TenantTree.MAX_LEVELS);
+        upwards.add(own);
+        upwards.addAll(parent == null ? List.of() : parent.levels);
+        levels = List.copyOf(upwards);
     }
 
     void adopt(Tenant child) {
@@ -89,6 +90,17 @@ public final class Tenant {
     /** Tenants at the top level are siblings too. Both must be of one tree. */
     public boolean isSiblingOf(Tenant other) {
         return this != other && parent == other.parent;
+    }
+
+    /** Most parents have only quotas, and a copy of each child's entry would double the size of a large tree. */
+    private static boolean passesAnyDown(TenantLimit above) {
+        return above.maxValue() != null
+                || above.maxLeaseS() != null
+                || above.maxQueryUsd() != null
+                || above.maxRunS() != null
+                || above.defaultMaxWaitS() != null
+                || above.defaultDeadline() != null
+                || Boolean.TRUE.equals(above.preemptible());
     }
 
     private static TenantLimit inherit(TenantLimit own, TenantLimit above) {

@@ -34,7 +34,7 @@ class AmendmentTest {
         List<GuaranteeRaise> seen = List.of(new GuaranteeRaise(Guarantees.ownPool("eu1", "red"), 2000));
         assertThat(GuaranteeRaise.knownUnder(new Estate(old), List.of())).isEmpty();
 
-        ClusterConfig two = new Amendment(old, List.of(), seen).raise(FeatureLevel.TWO);
+        ClusterConfig two = new Amendment(new Estate(old), List.of(), seen).raise(FeatureLevel.TWO);
         assertThat(GuaranteeRaise.knownUnder(new Estate(two), List.of())).isEqualTo(seen);
         assertThat(new Amendment(two, List.of(), seen)
                         .raise(FeatureLevel.THREE)

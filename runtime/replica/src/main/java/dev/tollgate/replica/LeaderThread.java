@@ -1,5 +1,6 @@
 package dev.tollgate.replica;
 
+import dev.tollgate.admission.requests.DraftedVersion;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -131,16 +132,20 @@ final class LeaderThread implements AutoCloseable {
     }
 
     void request(Request request, Consumer<Answer> reply) {
-        request(request, reply, false);
+        request(request, null, reply, false);
     }
 
-    private void request(Request request, Consumer<Answer> reply, boolean lookedUp) {
+    void request(Request edit, @Nullable DraftedVersion draft, Consumer<Answer> reply) {
+        request(edit, draft, reply, false);
+    }
+
+    private void request(Request request, @Nullable DraftedVersion draft, Consumer<Answer> reply, boolean lookedUp) {
         if (closed || !consensus.elected()) {
             reply.accept(NOT_LEADING);
         } else if (isShed(request)) {
             shed.add(Shed.LEADER_BEHIND);
             reply.accept(Answer.OVERLOADED);
-        } else if (!enqueue(request, reply, lookedUp)) {
+        } else if (!enqueue(request, draft, reply, lookedUp)) {
             shed.add(Shed.LEADER_BEHIND);
             reply.accept(Inbox.TOO_MANY);
         } else if (closed) {
@@ -155,13 +160,13 @@ final class LeaderThread implements AutoCloseable {
         return tenant != null && shedTenants.contains(tenant);
     }
 
-    private boolean enqueue(Request request, Consumer<Answer> reply, boolean lookedUp) {
+    private boolean enqueue(Request request, @Nullable DraftedVersion draft, Consumer<Answer> reply, boolean lookedUp) {
         if (request instanceof Request.Submit submit) {
             consensus.history().expect(submit.query().id());
         }
         Estate known = estate;
-        return inbox.offer(
-                new Inbox.Call(request, known == null ? null : Screening.of(request, known), reply, lookedUp));
+        Screening screening = draft != null ? Screening.of(draft) : known == null ? null : Screening.of(request, known);
+        return inbox.offer(new Inbox.Call(request, screening, reply, lookedUp));
     }
 
     void receive(Message message) {
@@ -180,6 +185,10 @@ final class LeaderThread implements AutoCloseable {
                         oldIds.reads(),
                         ofRecords)
                 : null;
+    }
+
+    boolean hasEpoch() {
+        return epoch != NO_EPOCH;
     }
 
     boolean leads(long ofEpoch) {
@@ -303,7 +312,7 @@ final class LeaderThread implements AutoCloseable {
             if (call.lookedUp() || !oldIds.mayWaitForDisk(call.request(), holdsLease)) {
                 ask(serving, call);
             } else {
-                oldIds.lookUp(call.request(), () -> request(call.request(), call.reply(), true), () -> {
+                oldIds.lookUp(call.request(), () -> request(call.request(), null, call.reply(), true), () -> {
                     shed.add(Shed.LEADER_BEHIND);
                     call.reply().accept(OldIds.TOO_MANY);
                 });

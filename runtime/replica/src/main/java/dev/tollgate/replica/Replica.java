@@ -2,6 +2,7 @@ package dev.tollgate.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.admission.requests.DraftedVersion;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.LeaseMemory;
 import dev.tollgate.admission.Message;
@@ -97,6 +98,7 @@ public final class Replica implements AutoCloseable {
     private final Consensus consensus;
     private final LeaderThread leaderThread;
     private final Inquiries inquiries;
+    private final TopologyDesk topologies;
     private final HeapShare heapShare;
     private final DecisionTimes decisionTimes = new DecisionTimes();
     private final LeaderPace pace = new LeaderPace();
@@ -185,6 +187,7 @@ public final class Replica implements AutoCloseable {
                 cellsNamedIn(config),
                 this::fail);
         inquiries = new Inquiries(consensus, history, leaderThread);
+        topologies = new TopologyDesk(this::ledger, leaderThread);
     }
 
     /** It sends nothing, so it works while the store is down. */
@@ -221,6 +224,8 @@ public final class Replica implements AutoCloseable {
     public void request(Request request, Consumer<Answer> reply) {
         if (archiver != null && archiver.mayHaveMissedARestore()) {
             reply.accept(JUST_WOKEN);
+        } else if (DraftedVersion.isNeededFor(request)) {
+            topologies.request(request, reply);
         } else {
             inquiries.request(request, reply);
         }
@@ -416,6 +421,7 @@ public final class Replica implements AutoCloseable {
     public synchronized void close() {
         leaderThread.close();
         inquiries.close();
+        topologies.close();
         records.close();
         archivedRecords.close();
         comparison.close();

@@ -134,7 +134,7 @@ final class RandomLog {
         int resource = random.nextInt(estate.resourceCount());
         int borrower = estate.resource(resource).owner() == cell ? other : cell;
         List<Integer> closed = estate.moves().stream().map(Ownership.Move::from).toList();
-        Amendment amendment = new Amendment(estate.charter(), List.of(), books.raises());
+        Amendment amendment = new Amendment(estate, List.of(), books.raises());
         List<TermRequest.Pin> pins = List.of(new TermRequest.Pin(resource, 1000, books.clockMs() + 200_000));
         TermRequest term = new TermRequest(
                 1,

@@ -1,5 +1,7 @@
 package dev.tollgate.admission.requests;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.cells.RollbackDetector;
@@ -64,10 +66,8 @@ public final class AdminHandler {
     }
 
     public void register(Parts parts, RollbackDetector rollbacks) {
-        parts.serve(Request.Amend.class, (amend, reply) -> amend(amend.topology(), amend.baseVersion(), reply));
-        parts.serve(
-                Request.Assign.class,
-                (assign, reply) -> assign(assign.cell(), assign.assignment(), assign.baseVersion(), reply));
+        parts.serve(Request.Amend.class, (amend, reply) -> edit(amend, null, reply));
+        parts.serve(Request.Assign.class, (assign, reply) -> edit(assign, null, reply));
         parts.serve(Request.HoldBack.class, this::holdBack);
         parts.serve(Request.Fence.class, (fence, reply) -> fence(fence.cell(), fence.seen(), reply));
         parts.serve(Request.Report.class, (report, reply) -> report(reply));
@@ -93,34 +93,50 @@ public final class AdminHandler {
         context.proposals().add(new Entry.Barrier(), reply, outcome -> new Answer.Reported(cellReport()));
     }
 
-    private void amend(Topology topology, long baseVersion, Consumer<Answer> reply) {
-        ClusterConfig next;
-        try {
-            next = amendment().edit(topology);
-        } catch (InvalidInputException fault) {
-            context.proposals().refuse(new Answer.Invalid(fault.field(), fault.problem()), reply);
-            return;
-        }
-        if (!mayAmend()) {
+    /** Serves a request for which a {@link DraftedVersion} is needed, and makes one unless the earlier one still holds. */
+    public void edit(Request request, @Nullable DraftedVersion earlier, Consumer<Answer> reply) {
+        if (request instanceof Request.Assign && peers.isFenced(states.cell())) {
             reply.accept(whyNotAmending());
             return;
         }
-        change(next, baseVersion, reply, () -> amended(next.topology(), baseVersion));
+        DraftedVersion draft = earlier != null && earlier.stillHolds(states.ledger())
+                ? earlier
+                : DraftedVersion.of(request, states.ledger());
+        Estate next = draft.next();
+        if (next == null) {
+            context.proposals().refuse(requireNonNull(draft.fault()), reply);
+        } else if (request instanceof Request.Assign assign) {
+            assign(assign, next, reply);
+        } else {
+            amend(next, ((Request.Amend) request).baseVersion(), reply);
+        }
+    }
+
+    private void amend(Estate next, long baseVersion, Consumer<Answer> reply) {
+        if (mayAmend()) {
+            change(next, baseVersion, reply, () -> amended(next.topology(), baseVersion));
+        } else {
+            reply.accept(whyNotAmending());
+        }
     }
 
     /** Logs the next version only if the request was built on the one in force. */
-    private void change(ClusterConfig next, long baseVersion, Consumer<Answer> reply, Supplier<Answer> result) {
-        Entry entry = baseVersion == states.estate().charter().version() ? new Entry.Amend(next) : new Entry.Barrier();
-        context.proposals().add(entry, reply, outcome -> result.get());
+    private void change(Estate next, long baseVersion, Consumer<Answer> reply, Supplier<Answer> result) {
+        if (baseVersion == states.version()) {
+            states.expect(next);
+            context.proposals().add(new Entry.Amend(next.charter()), reply, outcome -> result.get());
+        } else {
+            context.proposals().add(new Entry.Barrier(), reply, outcome -> result.get());
+        }
     }
 
-    private Answer syncedIfInForce(ClusterConfig next, long baseVersion) {
-        return states.estate().charter().equals(next) ? synced() : stale(baseVersion);
+    private Answer syncedIfInForce(Estate next, long baseVersion) {
+        return states.estate().charter().equals(next.charter()) ? synced() : stale(baseVersion);
     }
 
     private void holdBack(Request.HoldBack hold, Consumer<Answer> reply) {
         if (mayAmend()) {
-            ClusterConfig next = amendment().holdBack(hold.tenants());
+            Estate next = states.estate().next(amendment().holdBack(hold.tenants()));
             change(next, hold.baseVersion(), reply, () -> syncedIfInForce(next, hold.baseVersion()));
         } else {
             reply.accept(whyNotAmending());
@@ -138,23 +154,12 @@ public final class AdminHandler {
     }
 
     /** A repeat finds nothing to change, and a late one undoes no later change. */
-    private void assign(String cell, Assignment assignment, long baseVersion, Consumer<Answer> asker) {
-        Consumer<Answer> reply = assignment.create() && assignment.restores() == null
+    private void assign(Request.Assign assign, Estate next, Consumer<Answer> asker) {
+        Consumer<Answer> reply = assign.assignment().create() && assign.assignment().restores() == null
                 ? answer -> asker.accept(onceArchived(answer))
                 : asker;
-        if (peers.isFenced(states.cell())) {
-            reply.accept(whyNotAmending());
-            return;
-        }
-        ClusterConfig next;
-        try {
-            next = amendment().assign(cell, assignment);
-        } catch (InvalidInputException fault) {
-            context.proposals().refuse(new Answer.Invalid(fault.field(), fault.problem()), reply);
-            return;
-        }
-        ClusterConfig config = states.estate().charter();
-        if (next.equals(config)) {
+        long baseVersion = assign.baseVersion();
+        if (next.charter().equals(states.estate().charter())) {
             sync(reply);
         } else if (!mayAmend()) {
             reply.accept(whyNotAmending());
@@ -183,8 +188,7 @@ public final class AdminHandler {
     }
 
     private Amendment amendment() {
-        return new Amendment(
-                states.estate().charter(), fencedCells(), states.ledger().raises());
+        return DraftedVersion.amendmentOf(states.ledger());
     }
 
     private List<String> fencedCells() {

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param home the cell of the request's ID. {@link Estate#NONE} if it has no ID, or the estate lacks the ID's site or cell.
  * @param bulk null unless it is a submit
  * @param fault why the estate cannot take that submit's query as a new one
+ * @param draft null unless a thread that has time for it has worked out an edit of the topology
  */
-public record Screening(Estate estate, int home, @Nullable Bulk bulk, Answer.@Nullable Invalid fault) {
+public record Screening(Estate estate, int home, @Nullable Bulk bulk, Answer.@Nullable Invalid fault, @Nullable DraftedVersion draft) {
 
     /** Any thread may call it. */
     public static Screening of(Request request, Estate estate) {
@@ -24,8 +25,12 @@ public record Screening(Estate estate, int home, @Nullable Bulk bulk, Answer.@Nu
                 ? estate.homeOf(about.id())
                 : Estate.NONE;
         return request instanceof Request.Submit submit
-                ? new Screening(estate, home, Bulk.of(submit.query()), faultOf(submit.query(), estate))
-                : new Screening(estate, home, null, null);
+                ? new Screening(estate, home, Bulk.of(submit.query()), faultOf(submit.query(), estate), null)
+                : new Screening(estate, home, null, null, null);
+    }
+
+    public static Screening of(DraftedVersion draft) {
+        return new Screening(draft.basis().estate(), Estate.NONE, null, null, draft);
     }
 
     static Answer.@Nullable Invalid faultOf(Query query, Estate estate) {

@@ -193,7 +193,8 @@ final class EstateEndpoints {
             return CompletableFuture.completedFuture(Response.of(before));
         }
         ClusterConfig config = synced.charter();
-        if (new Amendment(config, synced.fencedCells()).edit(edited).topology().equals(config.topology())) {
+        Amendment amendment = new Amendment(cluster.estate().next(config), synced.fencedCells(), List.of());
+        if (amendment.edit(edited).topology().equals(config.topology())) {
             return onceSpread(synced, deadline);
         }
         base.require(config.version());

@@ -126,7 +126,7 @@ final class KnownConfig {
     private void use(ClusterConfig config) {
         ClusterConfig known = estate.charter();
         switchboard.use(config);
-        estate = new Estate(config);
+        estate = estate.next(config);
         noteRestores();
         if (!config.topology().tenants().equals(known.topology().tenants())) {
             switchboard.tenantsChanged();

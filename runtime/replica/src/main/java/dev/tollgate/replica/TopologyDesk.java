@@ -1,0 +1,54 @@
+package dev.tollgate.replica;
+
+import dev.tollgate.admission.Answer;
+import dev.tollgate.admission.Request;
+import dev.tollgate.admission.requests.DraftedVersion;
+import dev.tollgate.formats.Binary;
+import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/** Nothing is decided while a leader works on a large topology. So this does all that it can of an edit beforehand. */
+final class TopologyDesk implements AutoCloseable {
+    private final ReadingDesk desk = new ReadingDesk("topologies", 64);
+    private final Supplier<@Nullable LedgerView> ledger;
+    private final LeaderThread leader;
+
+    TopologyDesk(Supplier<@Nullable LedgerView> ledger, LeaderThread leader) {
+        this.ledger = ledger;
+        this.leader = leader;
+    }
+
+    void request(Request edit, Consumer<Answer> reply) {
+        desk.read(() -> leader.request(edit, draft(edit), reply), reply);
+    }
+
+    /** Null leaves the work, and any fault in it, to the leader. */
+    private @Nullable DraftedVersion draft(Request edit) {
+        LedgerView basis = ledger.get();
+        if (basis == null || !leader.hasEpoch()) {
+            return null;
+        }
+        try {
+            DraftedVersion draft = DraftedVersion.of(edit, basis);
+            Estate next = draft.next();
+            if (next != null) {
+                // Both results are remembered, so the threads that propose and apply the entry find them ready.
+                Binary.decode(Binary.encode(next.charter()), ClusterConfig.class);
+            }
+            return draft;
+        } catch (RuntimeException fault) {
+            LoggerFactory.getLogger(TopologyDesk.class).warn("An edit of the topology could not be prepared.", fault);
+            return null;
+        }
+    }
+
+    @Override
+    public void close() {
+        desk.close();
+    }
+}
