@@ -36,7 +36,7 @@ final class SealedConfig {
 
     /**
      * Each sync of a node carries the configuration, and one with thousands of tenants would hold up its event loop every
-     * time. Two are kept, since both are sent during an edit.
+     * time. Two are kept, since both are sent during an edit, unless they are {@link Outsized}.
      */
     private static final class Recent {
         private volatile List<Kept> kept = List.of();
@@ -47,8 +47,8 @@ final class SealedConfig {
         }
 
         synchronized void keep(Kept latest) {
-            if (latest.sealed.length >= LEAST_KEPT_BYTES) {
-                Kept other = find(one -> one.config.version() != latest.config.version());
+            if (latest.sealed.length >= LEAST_KEPT_BYTES || Outsized.isPacked(latest.sealed)) {
+                Kept other = find(one -> one.config.version() != latest.config.version() && !Outsized.isPacked(one.sealed));
                 kept = other == null ? List.of(latest) : List.of(latest, other);
             }
         }
@@ -74,7 +74,9 @@ final class SealedConfig {
         if (kept != null) {
             return kept.config;
         }
-        ClusterConfig config = PLAIN.readValue(Outsized.unpack(sealed, Long.MAX_VALUE), ClusterConfig.class);
+        ClusterConfig read = PLAIN.readValue(Outsized.unpack(sealed, Long.MAX_VALUE), ClusterConfig.class);
+        Kept last = sealed.length < LEAST_KEPT_BYTES ? null : OPENED.find(any -> true);
+        ClusterConfig config = last == null ? read : read.sharingWith(last.config);
         OPENED.keep(new Kept(config, sealed));
         return config;
     }

@@ -1,5 +1,6 @@
 package dev.tollgate.model;
 
+import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -79,6 +80,35 @@ public record ClusterConfig(
     /** The same version under an ID, which a cluster gets once: at its founding, or as its level rises. */
     public ClusterConfig withClusterId(String id) {
         return new ClusterConfig(version, topology, cells, resources, featureLevel, ownership, id);
+    }
+
+    /**
+     * An equal one, whose long lists are the other's own as far as they are equal. It takes less memory, and later comparisons
+     * of the two are quick.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    public ClusterConfig sharingWith(ClusterConfig other) {
+        List<TenantLimit> tenants = shared(topology.tenants(), other.topology.tenants());
+        return new ClusterConfig(
+                version,
+                tenants == topology.tenants() ? topology : topology.withTenants(tenants),
+                cells,
+                shared(resources, other.resources),
+                featureLevel,
+                ownership,
+                clusterId);
+    }
+
+    private static <T> List<T> shared(List<T> own, List<T> other) {
+        List<T> mixed = new ArrayList<>(own);
+        int equal = 0;
+        for (int i = 0; i < Math.min(own.size(), other.size()); i++) {
+            if (own.get(i).equals(other.get(i))) {
+                mixed.set(i, other.get(i));
+                equal++;
+            }
+        }
+        return equal == own.size() && equal == other.size() ? other : equal > 0 ? mixed : own;
     }
 
     /** The next version of a cluster that has no fenced cell. */

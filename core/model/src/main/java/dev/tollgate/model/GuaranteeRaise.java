@@ -1,5 +1,6 @@
 package dev.tollgate.model;
 
+import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +22,7 @@ public record GuaranteeRaise(String pool, long millicores) {
         List<GuaranteeRaise> lowered = new ArrayList<>();
         IntStream.range(0, after.resourceCount())
                 .filter(index ->
-                        index >= before.resourceCount() || !after.resource(index).equals(before.resource(index)))
+                        index >= before.resourceCount() || !Objects.equals(after.resource(index), before.resource(index)))
                 .mapToObj(after::resource)
                 .filter(resource -> resource.isPool() && !Guarantees.isShared(resource.name()))
                 .filter(pool -> after.successor(after.resourceIndex(pool.name())) == after.resourceIndex(pool.name()))

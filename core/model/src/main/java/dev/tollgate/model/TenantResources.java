@@ -28,19 +28,11 @@ final class TenantResources {
     /** By site, the millicores of all guarantees. */
     private final Map<String, Long> promised = new HashMap<>();
 
-    private final List<TenantLimit> tenants;
-
     TenantResources(Topology topology) {
-        tenants = topology.tenants();
         tree = new TenantTree(topology);
-        keptCores = KeptCores.quotas(tenants, tree);
-        tenants.forEach(this::add);
+        keptCores = KeptCores.quotas(topology.tenants(), tree);
+        topology.tenants().forEach(this::add);
         keptCores.forEach(this::addQuota);
-    }
-
-    /** Those of another topology, which are these if it has the same tenants. */
-    TenantResources under(Topology other) {
-        return other.tenants().equals(tenants) ? this : new TenantResources(other);
     }
 
     boolean hasGuarantees() {

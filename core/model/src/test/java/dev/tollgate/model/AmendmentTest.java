@@ -36,7 +36,7 @@ class AmendmentTest {
 
         ClusterConfig two = new Amendment(new Estate(old), List.of(), seen).raise(FeatureLevel.TWO);
         assertThat(GuaranteeRaise.knownUnder(new Estate(two), List.of())).isEqualTo(seen);
-        assertThat(new Amendment(two, List.of(), seen)
+        assertThat(new Amendment(new Estate(two), List.of(), seen)
                         .raise(FeatureLevel.THREE)
                         .owners()
                         .raises())

@@ -34,17 +34,18 @@ final class TopologyDesk implements AutoCloseable {
             return null;
         }
         try {
-            DraftedVersion draft = DraftedVersion.of(edit, basis);
-            Estate next = draft.next();
-            if (next != null) {
-                // Both results are remembered, so the threads that propose and apply the entry find them ready.
-                Binary.decode(Binary.encode(next.charter()), ClusterConfig.class);
-            }
-            return draft;
+            return DraftedVersion.of(edit, basis, TopologyDesk::asLogged);
         } catch (RuntimeException fault) {
             LoggerFactory.getLogger(TopologyDesk.class).warn("An edit of the topology could not be prepared.", fault);
             return null;
         }
+    }
+
+    /** Large ones are remembered in both directions, so the threads that propose and apply the entry need do neither. */
+    private static ClusterConfig asLogged(ClusterConfig config) {
+        ClusterConfig read = Binary.decode(Binary.encode(config), ClusterConfig.class);
+        Binary.encode(read);
+        return read;
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.tollgate.server;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.model.Estate;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -191,6 +192,12 @@ public final class DurableReplica implements LocalReplica {
     public @Nullable ClusterConfig config() {
         LedgerView view = replica.ledger();
         return view == null ? null : view.estate().charter();
+    }
+
+    @Override
+    public @Nullable Estate estate() {
+        LedgerView view = replica.ledger();
+        return view == null ? null : view.estate();
     }
 
     @Override

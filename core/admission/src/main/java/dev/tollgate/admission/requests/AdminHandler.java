@@ -101,7 +101,7 @@ public final class AdminHandler {
         }
         DraftedVersion draft = earlier != null && earlier.stillHolds(states.ledger())
                 ? earlier
-                : DraftedVersion.of(request, states.ledger());
+                : DraftedVersion.of(request, states.ledger(), config -> config);
         Estate next = draft.next();
         if (next == null) {
             context.proposals().refuse(requireNonNull(draft.fault()), reply);
@@ -122,12 +122,8 @@ public final class AdminHandler {
 
     /** Logs the next version only if the request was built on the one in force. */
     private void change(Estate next, long baseVersion, Consumer<Answer> reply, Supplier<Answer> result) {
-        if (baseVersion == states.version()) {
-            states.expect(next);
-            context.proposals().add(new Entry.Amend(next.charter()), reply, outcome -> result.get());
-        } else {
-            context.proposals().add(new Entry.Barrier(), reply, outcome -> result.get());
-        }
+        Entry entry = baseVersion == states.version() ? new Entry.Amend(next.charter()) : new Entry.Barrier();
+        context.proposals().add(entry, reply, outcome -> result.get());
     }
 
     private Answer syncedIfInForce(Estate next, long baseVersion) {

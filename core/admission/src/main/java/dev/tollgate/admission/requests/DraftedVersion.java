@@ -1,5 +1,6 @@
 package dev.tollgate.admission.requests;
 
+import java.util.function.UnaryOperator;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.LedgerView;
@@ -23,14 +24,18 @@ public record DraftedVersion(LedgerView basis, @Nullable Estate next, Answer.@Nu
         return request instanceof Request.Amend || request instanceof Request.Assign;
     }
 
-    /** Any thread may call it. */
-    public static DraftedVersion of(Request request, LedgerView basis) {
+    /**
+     * Any thread may call it.
+     *
+     * @param asLogged gives the very object that the ledger will be given for a configuration, which then finds its estate built
+     */
+    public static DraftedVersion of(Request request, LedgerView basis, UnaryOperator<ClusterConfig> asLogged) {
         Amendment amendment = amendmentOf(basis);
         try {
             ClusterConfig next = request instanceof Request.Assign assign
                     ? amendment.assign(assign.cell(), assign.assignment())
                     : amendment.edit(((Request.Amend) request).topology());
-            return new DraftedVersion(basis, amendment.estateOf(next), null);
+            return new DraftedVersion(basis, basis.estate().next(asLogged.apply(next)), null);
         } catch (InvalidInputException fault) {
             return new DraftedVersion(basis, null, new Answer.Invalid(fault.field(), fault.problem()));
         }

@@ -1,5 +1,9 @@
 package dev.tollgate.admission.state;
 
+import dev.tollgate.ledger.LoanRule;
+import java.util.HashMap;
+import java.util.PriorityQueue;
+import java.util.Comparator;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Estate;
@@ -54,15 +58,23 @@ public interface Room extends AvailableCapacity {
                         - spareDemand().rigidWithout(replaced, resource));
     }
 
-    /** By tenant, the guaranteed millicores that nobody has reserved. There are none unless it is a site. */
-    default Map<String, Long> idleGuarantees(int resource) {
-        Map<String, Long> idle = new TreeMap<>();
+    /** By tenant, the largest amounts of guaranteed millicores that nobody has reserved. There are none unless it is a site. */
+    default Map<String, Long> idleGuarantees(int resource, int most) {
+        Comparator<ResourceState> leastFirst = Comparator.comparingLong(ResourceState::idle)
+                .thenComparing(pool -> pool.resource().name(), Comparator.reverseOrder());
+        PriorityQueue<ResourceState> largest = new PriorityQueue<>(leastFirst);
         for (ResourceState pool : poolsOf(get(resource))) {
-            String name = pool.resource().name();
-            if (pool.idle() > 0 && !Guarantees.isShared(name)) {
-                idle.put(Guarantees.tenantOf(name), pool.idle());
+            if (pool.idle() > 0
+                    && pool.rule == LoanRule.GUARANTEE
+                    && (largest.size() < most || leastFirst.compare(pool, largest.element()) > 0)) {
+                largest.add(pool);
+                if (largest.size() > most) {
+                    largest.remove();
+                }
             }
         }
+        Map<String, Long> idle = new HashMap<>();
+        largest.forEach(pool -> idle.put(Guarantees.tenantOf(pool.resource().name()), pool.idle()));
         return idle;
     }
 

@@ -1,5 +1,6 @@
 package dev.tollgate.server.routing;
 
+import java.util.Objects;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.ClusterConfig;
@@ -126,7 +127,8 @@ final class KnownConfig {
     private void use(ClusterConfig config) {
         ClusterConfig known = estate.charter();
         switchboard.use(config);
-        estate = estate.next(config);
+        // This may be the leader's thread, whose replica has built that estate already.
+        estate = Objects.requireNonNullElse(switchboard.estateOfReplica(), estate).next(config);
         noteRestores();
         if (!config.topology().tenants().equals(known.topology().tenants())) {
             switchboard.tenantsChanged();

@@ -1,5 +1,6 @@
 package dev.tollgate.server.routing;
 
+import dev.tollgate.model.Estate;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -107,6 +108,11 @@ public interface LocalReplica extends HistoryReader, AutoCloseable {
 
     /** Null until it has applied a batch. */
     default Envelope.@Nullable InForce inForce() {
+        return null;
+    }
+
+    /** That of {@link #config}, if it has one built. */
+    default @Nullable Estate estate() {
         return null;
     }
 

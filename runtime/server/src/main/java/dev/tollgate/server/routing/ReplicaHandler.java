@@ -1,5 +1,6 @@
 package dev.tollgate.server.routing;
 
+import dev.tollgate.model.Estate;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -89,6 +90,11 @@ final class ReplicaHandler {
         if (share != null) {
             share.reported(otherReplica, bytes);
         }
+    }
+
+    @Nullable
+    Estate estate() {
+        return replica.estate();
     }
 
     void stopReading() {

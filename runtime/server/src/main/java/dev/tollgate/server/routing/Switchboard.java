@@ -95,6 +95,13 @@ public final class Switchboard implements Agent.Network {
                 .forEach(restore -> replacedCells.add(restore.history().cell()));
     }
 
+    /** Null unless a replica in this process has applied a batch. */
+    @Nullable
+    Estate estateOfReplica() {
+        ReplicaHandler replica = desk;
+        return replica == null ? null : replica.estate();
+    }
+
     /** Cells are only added, unless the version that added one was lost with its author. */
     private synchronized void useCells(List<Cell> cells) {
         for (int index = 0; index < cells.size(); index++) {
