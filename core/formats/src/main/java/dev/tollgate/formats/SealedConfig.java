@@ -1,7 +1,5 @@
 package dev.tollgate.formats;
 
-import java.util.function.Predicate;
-import java.util.List;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -17,6 +15,8 @@ import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import dev.tollgate.model.ClusterConfig;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,8 @@ final class SealedConfig {
 
         synchronized void keep(Kept latest) {
             if (latest.sealed.length >= LEAST_KEPT_BYTES || Outsized.isPacked(latest.sealed)) {
-                Kept other = find(one -> one.config.version() != latest.config.version() && !Outsized.isPacked(one.sealed));
+                Kept other =
+                        find(one -> one.config.version() != latest.config.version() && !Outsized.isPacked(one.sealed));
                 kept = other == null ? List.of(latest) : List.of(latest, other);
             }
         }

@@ -1,7 +1,7 @@
 package dev.tollgate.model;
 
-import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

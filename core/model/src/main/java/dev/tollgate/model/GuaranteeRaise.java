@@ -1,10 +1,10 @@
 package dev.tollgate.model;
 
-import java.util.Objects;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,8 +21,8 @@ public record GuaranteeRaise(String pool, long millicores) {
         List<GuaranteeRaise> raised = new ArrayList<>();
         List<GuaranteeRaise> lowered = new ArrayList<>();
         IntStream.range(0, after.resourceCount())
-                .filter(index ->
-                        index >= before.resourceCount() || !Objects.equals(after.resource(index), before.resource(index)))
+                .filter(index -> index >= before.resourceCount()
+                        || !Objects.equals(after.resource(index), before.resource(index)))
                 .mapToObj(after::resource)
                 .filter(resource -> resource.isPool() && !Guarantees.isShared(resource.name()))
                 .filter(pool -> after.successor(after.resourceIndex(pool.name())) == after.resourceIndex(pool.name()))

@@ -1,10 +1,10 @@
 package dev.tollgate.replica;
 
-import dev.tollgate.admission.requests.DraftedVersion;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.leader.Leader;
+import dev.tollgate.admission.requests.DraftedVersion;
 import dev.tollgate.admission.requests.Screening;
 import dev.tollgate.clock.BootClock;
 import dev.tollgate.ledger.Applied;

@@ -2,7 +2,6 @@ package dev.tollgate.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.admission.requests.DraftedVersion;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.LeaseMemory;
 import dev.tollgate.admission.Message;
@@ -10,6 +9,7 @@ import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.SideWork;
 import dev.tollgate.admission.leader.Leader;
+import dev.tollgate.admission.requests.DraftedVersion;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.Batch;

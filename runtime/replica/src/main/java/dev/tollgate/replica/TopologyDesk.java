@@ -6,7 +6,6 @@ import dev.tollgate.admission.requests.DraftedVersion;
 import dev.tollgate.formats.Binary;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.ClusterConfig;
-import dev.tollgate.model.Estate;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -36,7 +36,8 @@ class LargeEditTest {
             long self = Thread.currentThread().getId();
 
             long forAnEstate = allocatedBy(self, () -> new Estate(large));
-            long forTheEdit = allocatedBy(leader, () -> amend(cell, founding.withTenants(teamsOf(11)), large.version()));
+            long forTheEdit =
+                    allocatedBy(leader, () -> amend(cell, founding.withTenants(teamsOf(11)), large.version()));
 
             assertThat(forTheEdit).isLessThan(forAnEstate);
         }

@@ -257,7 +257,7 @@ class RestoreTest {
             cell.stopAll();
             cell.start(0);
             OperatorOverride.order(DataFolder.existing(cell.folder(0)), Duration.ofSeconds(30));
-            TestCell.awaitTrue(() -> cell.get(0).obstacle() == null);
+            cell.awaitObstacle(0, "has yet to hear from a leader");
 
             cell.start(1);
 

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.replica.store.Position;
+import dev.tollgate.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.ratis.server.RaftServer;
@@ -73,6 +75,24 @@ class UnappliedLogTest {
             }
 
             cell.admit("after", 3);
+        }
+    }
+
+    @Test
+    @KnownBug("NEW5380")
+    void aNewLeaderDecidesThoughItsOnlyFollowerIsBehind() throws Exception {
+        try (TestCell cell = new TestCell(root, 3, TestCell.PLAIN, 0).startAll()) {
+            int leader = settledLeader(cell);
+            int[] followers = followers(cell);
+
+            try (HeldLedger unused = fallBehind(cell, followers[0])) {
+                cell.setCut(leader, true);
+                TestCell.awaitTrue(Internals.division(cell.get(followers[1])).getInfo()::isLeaderReady);
+                CompletableFuture<Answer> answer = new CompletableFuture<>();
+                cell.get(followers[1]).request(new Request.Sync(), answer::complete);
+
+                assertThat(answer).succeedsWithin(Duration.ofSeconds(3)).isInstanceOf(Answer.Synced.class);
+            }
         }
     }
 

@@ -2,7 +2,6 @@ package dev.tollgate.server;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tollgate.model.Estate;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -12,6 +11,7 @@ import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.DecisionTimes;

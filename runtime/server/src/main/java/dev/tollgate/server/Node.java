@@ -316,7 +316,10 @@ public final class Node implements AutoCloseable {
             File data = new File(requireNonNull(config.dataDir()));
             metrics.gauge("disk_free_bytes", "What the replica may still write", data::getUsableSpace);
             metrics.gauge("disk_total_bytes", "The size of the volume that holds its data", data::getTotalSpace);
-            metrics.gauge("replica_caught_up", "1 once it may vote, and has applied its log", () -> replica.obstacle() == null ? 1 : 0);
+            metrics.gauge(
+                    "replica_caught_up",
+                    "1 once it may vote, and has applied its log",
+                    () -> replica.obstacle() == null ? 1 : 0);
             metrics.gauge(
                     "restored_unindexed_events",
                     "Events of earlier generations whose IDs are still being copied",

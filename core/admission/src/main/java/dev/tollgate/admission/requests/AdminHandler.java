@@ -18,14 +18,12 @@ import dev.tollgate.ledger.Custody;
 import dev.tollgate.ledger.Entry;
 import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.model.Amendment;
-import dev.tollgate.model.Assignment;
 import dev.tollgate.model.Capability;
 import dev.tollgate.model.CapacityView;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.FeatureLevel;
 import dev.tollgate.model.FenceBasis;
-import dev.tollgate.model.InvalidInputException;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Topology;
 import java.util.List;
@@ -151,9 +149,10 @@ public final class AdminHandler {
 
     /** A repeat finds nothing to change, and a late one undoes no later change. */
     private void assign(Request.Assign assign, Estate next, Consumer<Answer> asker) {
-        Consumer<Answer> reply = assign.assignment().create() && assign.assignment().restores() == null
-                ? answer -> asker.accept(onceArchived(answer))
-                : asker;
+        Consumer<Answer> reply =
+                assign.assignment().create() && assign.assignment().restores() == null
+                        ? answer -> asker.accept(onceArchived(answer))
+                        : asker;
         long baseVersion = assign.baseVersion();
         if (next.charter().equals(states.estate().charter())) {
             sync(reply);

@@ -1,6 +1,5 @@
 package dev.tollgate.admission.requests;
 
-import java.util.function.UnaryOperator;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Request;
 import dev.tollgate.ledger.LedgerView;
@@ -9,6 +8,7 @@ import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.InvalidInputException;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -17,7 +17,12 @@ import org.jspecify.annotations.Nullable;
  * @param fault why the estate cannot take that submit's query as a new one
  * @param draft null unless a thread that has time for it has worked out an edit of the topology
  */
-public record Screening(Estate estate, int home, @Nullable Bulk bulk, Answer.@Nullable Invalid fault, @Nullable DraftedVersion draft) {
+public record Screening(
+        Estate estate,
+        int home,
+        @Nullable Bulk bulk,
+        Answer.@Nullable Invalid fault,
+        @Nullable DraftedVersion draft) {
 
     /** Any thread may call it. */
     public static Screening of(Request request, Estate estate) {

@@ -1,19 +1,18 @@
 package dev.tollgate.admission.state;
 
-import dev.tollgate.ledger.LoanRule;
-import java.util.HashMap;
-import java.util.PriorityQueue;
-import java.util.Comparator;
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Tenant;
 import dev.tollgate.placement.AvailableCapacity;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.tollgate.server.routing;
 
-import java.util.Objects;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.model.Amendment;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -128,7 +128,8 @@ final class KnownConfig {
         ClusterConfig known = estate.charter();
         switchboard.use(config);
         // This may be the leader's thread, whose replica has built that estate already.
-        estate = Objects.requireNonNullElse(switchboard.estateOfReplica(), estate).next(config);
+        estate = Objects.requireNonNullElse(switchboard.estateOfReplica(), estate)
+                .next(config);
         noteRestores();
         if (!config.topology().tenants().equals(known.topology().tenants())) {
             switchboard.tenantsChanged();

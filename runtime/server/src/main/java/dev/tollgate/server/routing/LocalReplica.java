@@ -1,12 +1,12 @@
 package dev.tollgate.server.routing;
 
-import dev.tollgate.model.Estate;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
 import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.DecisionTimes;
 import dev.tollgate.replica.HeapShare;

@@ -1,6 +1,5 @@
 package dev.tollgate.server.routing;
 
-import dev.tollgate.model.Estate;
 import dev.tollgate.admission.Answer;
 import dev.tollgate.admission.Message;
 import dev.tollgate.admission.Request;
@@ -8,6 +7,7 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.formats.JsonWriter;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Chronology;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;

@@ -74,7 +74,13 @@ public final class ElectionTimer {
     private volatile long dueTerm;
     private volatile long allowedTerm;
 
-    public ElectionTimer(LocalLog log, RestartRule rule, LeaderContact contact, StatusPoller poller, Fitness fitness, BooleanSupplier isBehind) {
+    public ElectionTimer(
+            LocalLog log,
+            RestartRule rule,
+            LeaderContact contact,
+            StatusPoller poller,
+            Fitness fitness,
+            BooleanSupplier isBehind) {
         this.log = log;
         this.rule = rule;
         this.contact = contact;
@@ -281,7 +287,8 @@ public final class ElectionTimer {
     /** A replica of an earlier release does not say whether it is behind, and goes by rank alone. */
     private static boolean saysOtherwise(@Nullable Poll poll, boolean behind) {
         PeerStatus status = poll == null ? null : poll.status();
-        return status != null && Boolean.valueOf(!behind).equals(status.details().behind());
+        return status != null
+                && Boolean.valueOf(!behind).equals(status.details().behind());
     }
 
     private boolean mightWin(String rival, Members members, Map<String, Poll> polls, LeaderContact.Sign sign) {
