@@ -136,7 +136,7 @@ public final class Proposals {
                 ? time.now()
                 : lastSentAt + Math.min(MAX_GATHER_TIME, GATHER_TIME * (lastSeq - lastAppliedSeq));
         // Every second beat, wherever in its turn the last batch left.
-        return Math.max(forTheLog, lastSentAt + 3 * beat.length() / 2);
+        return Math.max(forTheLog, lastSentAt + 7 * beat.length() / 4);
     }
 
     public void flushIfDue(long wallMs) {
