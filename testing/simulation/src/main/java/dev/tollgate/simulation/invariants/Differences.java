@@ -21,7 +21,8 @@ final class Differences {
             LeaseManager.history Ledger.history LevelTwoPromises.history LeaseManager.released LeaseManager.changed
             LeaseManager.newlyReplaced Lapses.expire BatchDatedSpending.day BatchDatedSpending.dayJustBefore
             Leases.touched Held.touched LedgerView.estate Totals.lastCopy Totals.changed LeaseManager.reports
-            LeaseManager.decisions Held.decided Held.packed Held.submitter Held.ownTransferMs Held.keptAtMs""".split("\\s+"));
+            LeaseManager.decisions Held.decided Held.packed Held.submitter Held.ownTransferMs Held.keptAtMs
+            Estate.lastNext""".split("\\s+"));
 
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
         @Override
