@@ -5,6 +5,7 @@ import dev.tollgate.model.Amendment;
 import dev.tollgate.model.ClusterConfig;
 import dev.tollgate.model.Estate;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -126,7 +127,9 @@ final class KnownConfig {
     private void use(ClusterConfig config) {
         ClusterConfig known = estate.charter();
         switchboard.use(config);
-        estate = new Estate(config);
+        // This may be the leader's thread, whose replica has built that estate already.
+        estate = Objects.requireNonNullElse(switchboard.estateOfReplica(), estate)
+                .next(config);
         noteRestores();
         if (!config.topology().tenants().equals(known.topology().tenants())) {
             switchboard.tenantsChanged();
