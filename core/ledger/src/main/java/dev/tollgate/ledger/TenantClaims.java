@@ -95,12 +95,12 @@ public final class TenantClaims {
 
     /** On the budget of each of the tenant's levels that has one. */
     public static Claims ofCoreHours(Estate estate, Tenant tenant, long millicoreS) {
-        return Claims.ofEach(estate.resourcesOf(tenant).coreHours(), millicoreS);
+        return Claims.ofEach(estate.limitIndexesOf(tenant).coreHours(), millicoreS);
     }
 
     /** The names of the tenant's budgets of core-hours. */
     public static List<String> coreHourBudgets(Estate estate, String tenant) {
-        return estate.resourcesOf(estate.tenants().of(tenant)).coreHourNames();
+        return estate.limitIndexesOf(estate.tenants().of(tenant)).coreHourNames();
     }
 
     /** The planned bill, on each budget of each of the tenant's levels. */
@@ -109,7 +109,7 @@ public final class TenantClaims {
     }
 
     public static Claims ofBill(Estate estate, Tenant tenant, long microUsd) {
-        return Claims.ofEach(estate.resourcesOf(tenant).dollars(), microUsd);
+        return Claims.ofEach(estate.limitIndexesOf(tenant).dollars(), microUsd);
     }
 
     private static Claims claim(Estate estate, String resource, long amount) {

@@ -1,75 +1,78 @@
 package dev.tollgate.model;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.Map;
 
 /**
- * The resources that a tenant's queries count against, from its own level up. A nested tenant has about ten, and building
- * and looking up their names for each query cost more than all else in checking it. Callers must not change the arrays.
- *
- * @param dollars the budgets of money
- * @param keptCores see {@link Estate#keptCoresOf}
+ * All of an {@link Estate} that follows from the list of tenants alone. With many tenants it is most of the work of
+ * building one, so versions with the same tenants share it.
  */
-public record TenantResources(
-        List<Cap> quotas,
-        int[] bandwidth,
-        int[] dollars,
-        int[] coreHours,
-        List<String> coreHourNames,
-        List<String> keptCores) {
-    static final TenantResources NONE =
-            new TenantResources(List.of(), new int[0], new int[0], new int[0], List.of(), List.of());
+final class TenantResources {
+    /** A resource's name, and its capacity. */
+    record Limit(String name, long capacity) {}
 
-    /** One quota. It has a kind, or else the name of one of the {@link NamedResources}. */
-    public record Cap(
-            int resource, @Nullable Quota kind, @Nullable String named) {}
+    final TenantTree tree;
 
-    static TenantResources of(Tenant tenant, Estate estate, Predicate<String> isKeptCores) {
-        List<Cap> quotas = new ArrayList<>();
-        List<String> dollars = new ArrayList<>();
-        for (TenantLimit level : tenant.levels()) {
-            for (Quota quota : Quota.ALL) {
-                if (quota.isSetBy(level)) {
-                    quotas.add(new Cap(estate.resourceIndex(quota.resourceName(level.name())), quota, null));
-                }
-            }
-            for (String name : level.maxResources().keySet()) {
-                quotas.add(new Cap(estate.resourceIndex(NamedResources.quotaName(name, level.name())), null, name));
-            }
-            for (BillingPeriod period : BillingPeriod.values()) {
-                if (period.capOf(level) != null) {
-                    dollars.add(period.budgetName(level.name()));
-                }
-            }
-        }
-        List<String> coreHours = namesAtLevels(
-                        tenant,
-                        level -> level.maxDailyCoreHours() == null
-                                ? Stream.empty()
-                                : Stream.of(CoreHours.budgetName(level.name())))
-                .map(name -> estate.resource(estate.resourceIndex(name)).name())
-                .toList();
-        return new TenantResources(
-                List.copyOf(quotas),
-                quotas.stream()
-                        .filter(cap -> cap.kind == Quota.BANDWIDTH)
-                        .mapToInt(Cap::resource)
-                        .toArray(),
-                dollars.stream().mapToInt(estate::resourceIndex).toArray(),
-                coreHours.stream().mapToInt(estate::resourceIndex).toArray(),
-                coreHours,
-                namesAtLevels(
-                                tenant,
-                                level -> Stream.of(KeptCores.restOf(level.name()), KeptCores.keptFor(level.name())))
-                        .filter(isKeptCores)
-                        .toList());
+    /** See {@link KeptCores}. */
+    final Map<String, Long> keptCores;
+
+    /** With the budgets and the kept cores. New resources get their indexes in this order. */
+    final List<Limit> quotas = new ArrayList<>();
+
+    /** By the name of each guarantee's pool, its millicores. */
+    final Map<String, Long> ownPools = new LinkedHashMap<>();
+
+    /** By site, the millicores of all guarantees. */
+    private final Map<String, Long> promised = new HashMap<>();
+
+    TenantResources(Topology topology) {
+        tree = new TenantTree(topology);
+        keptCores = KeptCores.quotas(topology.tenants(), tree);
+        topology.tenants().forEach(this::add);
+        keptCores.forEach(this::addQuota);
     }
 
-    private static Stream<String> namesAtLevels(Tenant tenant, Function<TenantLimit, Stream<String>> names) {
-        return tenant.levels().stream().flatMap(names);
+    boolean hasGuarantees() {
+        return !promised.isEmpty();
+    }
+
+    boolean hasGuarantees(String site) {
+        return promised.containsKey(site);
+    }
+
+    /** What the guarantees leave of each site that has any. */
+    List<Limit> sharedPools(List<Site> sites) {
+        return sites.stream()
+                .filter(site -> hasGuarantees(site.name()))
+                .map(site -> new Limit(
+                        Guarantees.sharedPool(site.name()),
+                        Math.max(0, site.millicores() - promised.getOrDefault(site.name(), 0L))))
+                .toList();
+    }
+
+    private void add(TenantLimit limit) {
+        Quota.setBy(limit).forEach(this::addQuota);
+        for (BillingPeriod period : BillingPeriod.values()) {
+            Double usd = period.capOf(limit);
+            if (usd != null) {
+                addQuota(period.budgetName(limit.name()), Math.round(usd * 1e6));
+            }
+        }
+        if (limit.maxDailyCoreHours() != null) {
+            addQuota(
+                    CoreHours.budgetName(limit.name()),
+                    Math.round(limit.maxDailyCoreHours() * CoreHours.UNITS_PER_HOUR));
+        }
+        limit.guaranteedCores().forEach((site, cores) -> {
+            ownPools.put(Guarantees.ownPool(site, limit.name()), Math.round(cores * 1e3));
+            promised.merge(site, Math.round(cores * 1e3), Long::sum);
+        });
+    }
+
+    private void addQuota(String name, long capacity) {
+        quotas.add(new Limit(name, capacity));
     }
 }

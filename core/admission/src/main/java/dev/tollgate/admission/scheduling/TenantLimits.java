@@ -2,8 +2,8 @@ package dev.tollgate.admission.scheduling;
 
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.Room;
+import dev.tollgate.model.LimitIndexes;
 import dev.tollgate.model.Tenant;
-import dev.tollgate.model.TenantResources;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -13,7 +13,7 @@ record TenantLimits(List<ResourceState> bandwidth, List<ResourceState> budgets) 
     static final TenantLimits NONE = new TenantLimits(List.of(), List.of());
 
     static TenantLimits of(Tenant tenant, Room room) {
-        TenantResources limits = room.estate().resourcesOf(tenant);
+        LimitIndexes limits = room.estate().limitIndexesOf(tenant);
         return new TenantLimits(statesOf(limits.bandwidth(), room), statesOf(limits.dollars(), room));
     }
 

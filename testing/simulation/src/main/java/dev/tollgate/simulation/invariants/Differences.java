@@ -22,7 +22,8 @@ final class Differences {
             LeaseManager.history Ledger.history LevelTwoPromises.history LeaseManager.released LeaseManager.changed
             LeaseManager.newlyReplaced Lapses.expire BatchDatedSpending.day BatchDatedSpending.dayJustBefore
             Leases.touched Held.touched LedgerView.estate Totals.lastCopy Totals.changed LeaseManager.reports
-            LeaseManager.decisions Held.decided Held.packed Held.submitter Held.ownTransferMs Held.keptAtMs""".split("\\s+"));
+            LeaseManager.decisions Held.decided Held.packed Held.submitter Held.ownTransferMs Held.keptAtMs
+            Estate.lastNext""".split("\\s+"));
 
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
         @Override
@@ -115,7 +116,7 @@ final class Differences {
         if (value instanceof Estate estate) {
             estate.topology()
                     .tenants()
-                    .forEach(tenant -> estate.resourcesOf(estate.tenants().of(tenant.name())));
+                    .forEach(tenant -> estate.limitIndexesOf(estate.tenants().of(tenant.name())));
         }
     }
 
