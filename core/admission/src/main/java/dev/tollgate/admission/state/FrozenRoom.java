@@ -1,24 +1,24 @@
 package dev.tollgate.admission.state;
 
 import dev.tollgate.ledger.LedgerView;
-import java.util.HashMap;
+import dev.tollgate.placement.AvailableCapacity;
 import java.util.List;
-import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A copy of the room, which other threads can plan against while the leader goes on changing the original. */
 public final class FrozenRoom implements Room {
     private final LedgerView ledger;
     private final ResourceState[] states;
-    private final long[] aboveFloors;
-    private final Map<Integer, List<ResourceState>> pools = new HashMap<>();
+    private final FrozenDemand demand;
+
+    /** By site, worked out on demand. Threads that race here write the same figure. */
+    private final @Nullable Long[] overdrafts;
 
     public FrozenRoom(ResourceStates live) {
         ledger = live.ledger();
         states = live.freeze();
-        aboveFloors = live.spareDemand().totals();
-        live.pools()
-                .forEach((site, ofSite) -> pools.put(
-                        site, ofSite.stream().map(pool -> states[pool.index]).toList()));
+        demand = live.spareDemand().freeze();
+        overdrafts = new Long[live.estate().siteCount()];
     }
 
     @Override
@@ -38,16 +38,32 @@ public final class FrozenRoom implements Room {
 
     @Override
     public List<ResourceState> poolsOf(ResourceState site) {
-        return pools.getOrDefault(site.index, List.of());
+        return Copies.of(site.pools, this);
+    }
+
+    @Override
+    public long overdraftOf(ResourceState site) {
+        Long known = overdrafts[site.resource().from()];
+        if (known == null) {
+            known = Room.super.overdraftOf(site);
+            overdrafts[site.resource().from()] = known;
+        }
+        return known;
     }
 
     @Override
     public long aboveFloors(int resource) {
-        return resource < aboveFloors.length ? aboveFloors[resource] : 0;
+        return demand.total(resource);
+    }
+
+    /** The spare that better ranks leave. Unlike {@link UnpricedRoom#atRank}, it has nothing of a tenant's rights. */
+    public AvailableCapacity spareAtRank(AvailableCapacity limited, double rank) {
+        return new UnpricedRoom(
+                limited, resource -> capacity(resource) - states[resource].idle() + demand.takenBefore(resource, rank));
     }
 
     @Override
     public SpareDemand spareDemand() {
-        throw new UnsupportedOperationException("Spare capacity is planned on the leader's own thread.");
+        throw new UnsupportedOperationException("Tenants' rights to spare are known only on the leader's own thread.");
     }
 }
