@@ -140,6 +140,9 @@ public enum Capability {
     /** A relay claims its site's allowance in the ledger before the first byte, and its margin is billed. */
     CLAIMED_ALLOWANCES(FeatureLevel.FIVE),
 
+    /** A hub's probes cross all of a site's links at once, and each far end answers for all that reached it. */
+    PROBE_FANS(FeatureLevel.SIX),
+
     /** A relay that counts money is told its links' prices, and pays at first only for each link's share and margin. */
     PRICED_ALLOWANCES(FeatureLevel.SIX),
 
@@ -180,6 +183,12 @@ public enum Capability {
 
     /** Each replica notes in the archive which store it reads, so a restore can tell the original from a copy. */
     NOTED_READERS(FeatureLevel.SIX),
+
+    /** An admission says how much of its deadline the query had used. */
+    RECORDED_WAITS(FeatureLevel.SIX),
+
+    /** While the date is in doubt, a checkpoint keeps apart the counts that a correction may yet move. */
+    STORED_STRETCHES(FeatureLevel.SIX),
 
     /** A fence states what had been heard of its cell, and is refused if that has changed. */
     DATED_FENCES(FeatureLevel.SIX);

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How much more of each resource some classes of queries need at their peak than they have reserved now, in all cells
@@ -65,6 +66,9 @@ final class Peaks {
     private final Tuning tuning;
     private final int classes;
     private final Map<Integer, Demand> byResource = new TreeMap<>();
+    /** The same, for the look-ups of each admission. */
+    private @Nullable Demand[] byIndex = {};
+
     private Sums[] sums = {};
     private double observedS;
 
@@ -183,7 +187,16 @@ final class Peaks {
     }
 
     private Demand demandAt(int resource) {
-        return byResource.computeIfAbsent(resource, unused -> new Demand(classes));
+        if (resource >= byIndex.length) {
+            byIndex = Arrays.copyOf(byIndex, 2 * resource + 1);
+        }
+        Demand demand = byIndex[resource];
+        if (demand == null) {
+            demand = new Demand(classes);
+            byIndex[resource] = demand;
+            byResource.put(resource, demand);
+        }
+        return demand;
     }
 
     private int endOf(double[] steps, int step) {

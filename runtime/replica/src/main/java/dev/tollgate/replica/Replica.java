@@ -9,6 +9,7 @@ import dev.tollgate.admission.Outbox;
 import dev.tollgate.admission.Request;
 import dev.tollgate.admission.SideWork;
 import dev.tollgate.admission.leader.Leader;
+import dev.tollgate.admission.requests.DraftedVersion;
 import dev.tollgate.ledger.Applied;
 import dev.tollgate.ledger.ArchiveMark;
 import dev.tollgate.ledger.Batch;
@@ -99,6 +100,7 @@ public final class Replica implements AutoCloseable {
     private final Consensus consensus;
     private final LeaderThread leaderThread;
     private final Inquiries inquiries;
+    private final TopologyDesk topologies;
     private final HeapShare heapShare;
     private final DecisionTimes decisionTimes = new DecisionTimes();
     private final LeaderPace pace = new LeaderPace();
@@ -187,6 +189,7 @@ public final class Replica implements AutoCloseable {
                 cellsNamedIn(config),
                 this::fail);
         inquiries = new Inquiries(consensus, history, leaderThread);
+        topologies = new TopologyDesk(this::ledger, leaderThread);
     }
 
     /** It sends nothing, so it works while the store is down. */
@@ -223,6 +226,8 @@ public final class Replica implements AutoCloseable {
     public void request(Request request, Consumer<Answer> reply) {
         if (archiver != null && archiver.mayHaveMissedARestore()) {
             reply.accept(JUST_WOKEN);
+        } else if (DraftedVersion.isNeededFor(request)) {
+            topologies.request(request, reply);
         } else {
             inquiries.request(request, reply);
         }
@@ -418,6 +423,7 @@ public final class Replica implements AutoCloseable {
     public synchronized void close() {
         leaderThread.close();
         inquiries.close();
+        topologies.close();
         records.close();
         archivedRecords.close();
         comparison.close();
@@ -490,8 +496,15 @@ public final class Replica implements AutoCloseable {
         }
 
         @Override
+        public boolean lacksArchive() {
+            LedgerView view = ledger;
+            return archive == null && view != null && view.progress().archived() != null;
+        }
+
+        /** A leader that cannot upload must not decide on its followers' grace, or a restore would lose all of that. */
+        @Override
         public double graceLeftS() {
-            return grace.leftMs() / 1000.0;
+            return archive == null ? 0 : grace.leftMs() / 1000.0;
         }
 
         @Override
@@ -521,8 +534,7 @@ public final class Replica implements AutoCloseable {
 
         @Override
         public List<Problem> archiveProblems() {
-            LedgerView view = ledger;
-            return archive == null && view != null && view.progress().archived() != null
+            return lacksArchive()
                     ? List.of(history.health().notConfigured())
                     : history.health().problems();
         }

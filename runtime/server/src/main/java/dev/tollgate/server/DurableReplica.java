@@ -11,6 +11,7 @@ import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.Chronology;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.placement.Policy;
 import dev.tollgate.replica.DecisionTimes;
@@ -191,6 +192,12 @@ public final class DurableReplica implements LocalReplica {
     public @Nullable ClusterConfig config() {
         LedgerView view = replica.ledger();
         return view == null ? null : view.estate().charter();
+    }
+
+    @Override
+    public @Nullable Estate estate() {
+        LedgerView view = replica.ledger();
+        return view == null ? null : view.estate();
     }
 
     @Override

@@ -195,7 +195,9 @@ public final class PlanningTurns {
         if (drafts.begin(due, fewest, threads, before + (handsOver ? 2 * round : turn))) {
             drafting = due;
             recoveriesWhenDrafted = waitingRoom.recoveries();
-            load.began(handsOver ? context.outbox().stopwatch() - before : 0);
+            load.began(
+                    handsOver ? context.outbox().stopwatch() - before : 0,
+                    handsOver ? context.beat().length() : 0);
         } else {
             planArrivals(due, progressed, turnEnds);
         }
@@ -283,6 +285,8 @@ public final class PlanningTurns {
      */
     private boolean mayBeOutdated(Attempt attempt, Plan draft) {
         return draft.verdict() instanceof Verdict.Refuse refuse
+                && draft.onSpare() == null
+                && !attempt.preemptible
                 && !(waitingRoom.recoveries() == recoveriesWhenDrafted
                         && waitingRoom.awaitsOnlyAnEcho(attempt, refuse.rejection()))
                 && (timeouts.finalAt(attempt, refuse.rejection()) > time.now()

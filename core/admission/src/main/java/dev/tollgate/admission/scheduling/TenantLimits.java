@@ -2,30 +2,25 @@ package dev.tollgate.admission.scheduling;
 
 import dev.tollgate.admission.state.ResourceState;
 import dev.tollgate.admission.state.Room;
-import dev.tollgate.model.BillingPeriod;
-import dev.tollgate.model.Resource;
+import dev.tollgate.model.LimitIndexes;
 import dev.tollgate.model.Tenant;
-import dev.tollgate.model.TenantLimit;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** The limits of a tenant's levels whose use depends on the placement: bandwidth quotas and budgets. */
 record TenantLimits(List<ResourceState> bandwidth, List<ResourceState> budgets) {
+    static final TenantLimits NONE = new TenantLimits(List.of(), List.of());
+
     static TenantLimits of(Tenant tenant, Room room) {
-        List<ResourceState> bandwidth = new ArrayList<>();
-        List<ResourceState> budgets = new ArrayList<>();
-        for (TenantLimit level : tenant.levels()) {
-            if (level.maxGbps() != null) {
-                bandwidth.add(room.named(Resource.bandwidthQuotaName(level.name())));
-            }
-            for (BillingPeriod period : BillingPeriod.values()) {
-                if (period.capOf(level) != null) {
-                    budgets.add(room.named(period.budgetName(level.name())));
-                }
-            }
-        }
-        return new TenantLimits(bandwidth, budgets);
+        LimitIndexes limits = room.estate().limitIndexesOf(tenant);
+        return new TenantLimits(statesOf(limits.bandwidth(), room), statesOf(limits.dollars(), room));
+    }
+
+    private static List<ResourceState> statesOf(int[] resources, Room room) {
+        ResourceState[] states = new ResourceState[resources.length];
+        Arrays.setAll(states, place -> room.get(resources[place]));
+        return Arrays.asList(states);
     }
 
     boolean isEmpty() {
