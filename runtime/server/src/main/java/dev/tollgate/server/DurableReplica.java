@@ -61,7 +61,7 @@ public final class DurableReplica implements LocalReplica {
         usage = new UsageIndex(
                 dataDir.resolve("usage"), replica::events, replica::admission, this::chronology, UsageIndex.BLOCK_SIZE);
         replica.onHistoryReplaced(usage::forget);
-        usage.start(() -> replica.obstacle() == null && replica.ledger() != null);
+        usage.start(() -> replica.obstacle() == null ? replica.ledger() : null);
     }
 
     /** {@code configFolder} is where a founding ticket would be. */

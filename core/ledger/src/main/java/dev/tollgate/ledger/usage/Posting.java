@@ -8,8 +8,7 @@ import java.util.List;
  *
  * @param leaseMs of what it holds or frees
  */
-public record Posting(
-        String tenant, List<Label> labels, long timeMs, long leaseMs, Holds holds, List<Change> changes) {
+public record Posting(String tenant, List<Label> labels, long timeMs, long leaseMs, Holds holds, List<Change> changes) {
     /** What it does with the amounts of its {@link Change.Kind#HOLD} changes. Their places are stored. */
     public enum Holds {
         TAKEN,

@@ -60,8 +60,8 @@ final class PostingCodec {
             long head = in.count();
             timeMs += head >> 2;
             long leaseMs = in.count();
-            postings.add(
-                    new Posting(tenant, readLabels(in, wantedKeys), timeMs, leaseMs, HOLDS[(int) head & 3], readChanges(in)));
+            postings.add(new Posting(
+                    tenant, readLabels(in, wantedKeys), timeMs, leaseMs, HOLDS[(int) head & 3], readChanges(in)));
         }
         return postings;
     }

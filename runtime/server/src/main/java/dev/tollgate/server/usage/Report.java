@@ -93,7 +93,8 @@ final class Report {
         this.groupings = groupings;
         this.edges = edges;
         this.chronology = chronology;
-        groupings.forEach(by -> views.put(by, edges.stream().map(edge -> sums.view(by, edge)).toList()));
+        groupings.forEach(by ->
+                views.put(by, edges.stream().map(edge -> sums.view(by, edge)).toList()));
     }
 
     /** It keeps the end of the range, since "now" moves on between pages. */
@@ -167,7 +168,8 @@ final class Report {
                 return true;
             }
             last = by.equals(last.by()) ? last : before(by);
-            String tenant = last.equals(endedAfter) && latest != null && latest.by.equals(by) ? latest.tenant : last.tenant();
+            String tenant =
+                    last.equals(endedAfter) && latest != null && latest.by.equals(by) ? latest.tenant : last.tenant();
             do {
                 if (latest == null || !latest.by.equals(by) || !Objects.equals(latest.tenant, tenant)) {
                     latest = new Sheets(by, tenant, atEdges);

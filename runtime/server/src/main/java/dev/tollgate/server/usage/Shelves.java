@@ -89,7 +89,11 @@ final class Shelves {
     }
 
     long firstDueBlock(Predicate<Cut> among) {
-        return latest.values().stream().filter(among).mapToLong(Cut::dueBlock).min().orElse(Long.MAX_VALUE);
+        return latest.values().stream()
+                .filter(among)
+                .mapToLong(Cut::dueBlock)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     Map<Integer, Cut> dueWith(long block, Predicate<Cut> among) {

@@ -166,7 +166,8 @@ final class Sums implements AutoCloseable {
         long events = draft.lastSeq() - draft.before().end().seq();
         long wanted = Math.min(
                 (long) EVENTS_PER_TENANT * draft.postings().tenants(), (long) MOST_GROWTH * sizes.blockEvents());
-        return events >= Math.max(sizes.blockEvents(), wanted) || draft.postings().bytes() >= sizes.blockBytes();
+        return events >= Math.max(sizes.blockEvents(), wanted)
+                || draft.postings().bytes() >= sizes.blockBytes();
     }
 
     /**
@@ -175,7 +176,10 @@ final class Sums implements AutoCloseable {
      */
     private void endBlock(Draft draft) {
         OpenBlock postings = draft.postings();
-        Blocks.Block block = new Blocks.Block(postings.number, draft.meter().mark(), history.hash(draft.meter().mark()));
+        Blocks.Block block = new Blocks.Block(
+                postings.number,
+                draft.meter().mark(),
+                history.hash(draft.meter().mark()));
         store.blocks.add(block, draft.newParents());
         postings.sites.store();
         postings.links.store();
@@ -192,8 +196,10 @@ final class Sums implements AutoCloseable {
 
     /** Sees that the postings are stored which those views need. False if the time is up first. */
     boolean prepare(List<View> views, BooleanSupplier timeIsUp) {
-        views.forEach(view -> store.postings.keepForReport(view.cutBlock, view.edge.block().number()));
-        return views.stream().allMatch(view -> remake(view.cutBlock, view.edge.block().number(), timeIsUp));
+        views.forEach(view ->
+                store.postings.keepForReport(view.cutBlock, view.edge.block().number()));
+        return views.stream()
+                .allMatch(view -> remake(view.cutBlock, view.edge.block().number(), timeIsUp));
     }
 
     private boolean remake(long after, long last, BooleanSupplier timeIsUp) {
@@ -209,12 +215,14 @@ final class Sums implements AutoCloseable {
         Draft begun = remade.take(number);
         Draft draft = begun != null ? begun : draftAfter(store.blocks.numbered(number - 1), null);
         Blocks.Block block = store.blocks.numbered(number);
-        Draft.Stop stop = draft.fill(Long.MAX_VALUE, () -> draft.lastSeq() == block.end().seq(), timeIsUp);
+        Draft.Stop stop =
+                draft.fill(Long.MAX_VALUE, () -> draft.lastSeq() == block.end().seq(), timeIsUp);
         if (stop == Draft.Stop.TIME_IS_UP) {
             remade.put(number, draft);
             return false;
         } else if (stop != Draft.Stop.BLOCK_IS_FULL) {
-            throw new IllegalStateException("The history ends before event " + block.end().seq() + ".");
+            throw new IllegalStateException(
+                    "The history ends before event " + block.end().seq() + ".");
         }
         store.postings.put(draft.postings());
         store.tables.commit();

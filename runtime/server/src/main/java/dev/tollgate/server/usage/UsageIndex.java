@@ -1,5 +1,6 @@
 package dev.tollgate.server.usage;
 
+import dev.tollgate.ledger.LedgerView;
 import dev.tollgate.ledger.usage.Breakdown;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Chronology;
@@ -42,9 +43,6 @@ public final class UsageIndex implements AutoCloseable {
     private static final long FAULT_PAUSE_MS = 10_000;
     private static final Duration STEP = Duration.ofMillis(50);
 
-    /** In the background it rests this many times as long as it works, and so leaves the cores to the queries. */
-    private static final int REST = 5;
-
     /** Some of the events that follow {@code after}: at most {@code limit}, and none only at the end. */
     public interface Events {
         List<Event> read(long after, int limit);
@@ -59,6 +57,7 @@ public final class UsageIndex implements AutoCloseable {
     private final Sizes sizes;
     private final boolean hasEnded;
     private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor(Threads.named("usage"));
+    private final Rests rests = new Rests(System.nanoTime());
     private @Nullable Sums sums;
 
     /** That by which the open sums were made. */
@@ -108,8 +107,12 @@ public final class UsageIndex implements AutoCloseable {
         unfinished = new Lately<>(sizes.keptForReports());
     }
 
-    /** Keeps up in the background, whenever the replica has caught up with its cell. */
-    public void start(BooleanSupplier caughtUp) {
+    /**
+     * Keeps up in the background.
+     *
+     * @param caughtUp gives the ledger, or null while the replica has not caught up with its cell
+     */
+    public void start(Supplier<@Nullable LedgerView> caughtUp) {
         schedule(caughtUp, IDLE_PAUSE_MS);
     }
 
@@ -260,7 +263,7 @@ public final class UsageIndex implements AutoCloseable {
         return time.isBefore(Instant.EPOCH) ? 0 : time.plusNanos(999_999).toEpochMilli();
     }
 
-    private synchronized void schedule(BooleanSupplier caughtUp, long delayMs) {
+    private synchronized void schedule(Supplier<@Nullable LedgerView> caughtUp, long delayMs) {
         if (!closed) {
             var unused = thread.schedule(
                     Errors.logged(() -> schedule(caughtUp, step(caughtUp))), delayMs, TimeUnit.MILLISECONDS);
@@ -268,11 +271,17 @@ public final class UsageIndex implements AutoCloseable {
     }
 
     /** Does a little of what is due, and returns how long to rest. */
-    private synchronized long step(BooleanSupplier caughtUp) {
+    private synchronized long step(Supplier<@Nullable LedgerView> caughtUp) {
         long start = System.nanoTime();
         try {
-            boolean more = caughtUp.getAsBoolean() && work(STEP);
-            return Math.max(more ? 0 : IDLE_PAUSE_MS, REST * TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - start));
+            LedgerView ledger = caughtUp.get();
+            if (ledger == null) {
+                return IDLE_PAUSE_MS;
+            }
+            boolean more = work(STEP);
+            long end = System.nanoTime();
+            long restMs = TimeUnit.NANOSECONDS.toMillis(rests.nanosAfter(end - start, ledger.lastSeq(), end));
+            return Math.max(more ? 0 : IDLE_PAUSE_MS, restMs);
         } catch (RuntimeException fault) {
             LOG.debug("Usage cannot be summed up now", fault); // A request would meet the same fault, and report it.
             return FAULT_PAUSE_MS;
