@@ -29,7 +29,9 @@ class RigidWorkApiTest {
             assertThat(first.put(JOB, query("\"preemptible\": true, \"can_slow\": false"))
                             .at("/decision"))
                     .isEqualTo("admit");
-            await(() -> runs(first));
+            // A new agent outlasts its cell's silence by only 3 s, until it has heard that cell steadily for 1.5 s.
+            await(() -> runs(first)
+                    && first.get(JOB).json().at("/lease/remaining_s").asDouble(300) < 297);
 
             nodes.stop("eu-1");
             await(() -> runs(first) && runs(second));
