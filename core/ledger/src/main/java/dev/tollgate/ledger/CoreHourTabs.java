@@ -13,9 +13,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +43,12 @@ public final class CoreHourTabs {
     /**
      * What the leader needs.
      *
-     * @param owed by the budget's name
+     * @param owed by the budget's name, and 0 for a debt that is paid
+     * @param whole whether {@code owed} has every debt. Otherwise it has those that have changed, since thousands may not have.
      * @param dueAt when a count is due
      * @param changed the tabs of live queries that have changed other than by time; for an opening, all of them
      */
-    public record Debts(Map<String, Long> owed, RunTime dueAt, List<Tab> changed) {}
+    public record Debts(Map<String, Long> owed, boolean whole, RunTime dueAt, List<Tab> changed) {}
 
     private final Accounts accounts;
     private final Spending spending;
@@ -65,6 +68,9 @@ public final class CoreHourTabs {
 
     private long sumOfDigests;
 
+    /** In the batch that retires the old rule, whose debts the leader must then forget. */
+    private boolean tookOver;
+
     CoreHourTabs(
             @Nullable Stored stored, Accounts accounts, Spending spending, LeaseManager leaseManager, SpareBook stops) {
         this.accounts = accounts;
@@ -81,7 +87,11 @@ public final class CoreHourTabs {
     }
 
     /** At the upgrade. What the leases have been promised stands. */
-    void inherit(LevelFiveTabs.Stored old) {
+    void inherit(LevelFiveTabs.@Nullable Stored old) {
+        tookOver = true;
+        if (old == null) {
+            return;
+        }
         RunTime now = leases.runTime();
         old.owed().forEach((budget, amount) -> arrears.owe(budget, amount, now));
         old.replacements().forEach(successors::add);
@@ -114,11 +124,15 @@ public final class CoreHourTabs {
 
     void forgetChanges() {
         changed.clear();
+        arrears.forgetChanges();
+        tookOver = false;
     }
 
     Debts debts(boolean opening) {
+        boolean whole = opening || tookOver;
         return new Debts(
-                arrears.owed(),
+                whole ? arrears.owed() : arrears.changes(),
+                whole,
                 byDue.isEmpty() ? RunTime.NEVER : byDue.first().dueAt(),
                 opening ? byDue.stream().filter(tab -> tab.room().live()).toList() : List.copyOf(changed));
     }
@@ -144,8 +158,13 @@ public final class CoreHourTabs {
         if (replaced != null && !present.isEmpty()) {
             successors.add(new Successors.Step(replaced.id, query.id(), leases.clockMs()));
         }
-        if (old != null && !old.budgets().equals(budgets)) {
-            refund(old);
+        if (replaced != null && old != null && !old.budgets().equals(budgets)) {
+            // The new tab is under other budgets, so it cannot hold what a long promise to the old query rests on.
+            if (old.cover().longLease()) {
+                put(old.setAsideFor(replaced.id));
+            } else {
+                refund(old);
+            }
         }
         if (budgets.isEmpty()) {
             return;
@@ -229,6 +248,18 @@ public final class CoreHourTabs {
         return tab.with(paid.unpledged(forDebts, CoreHours.deposit(query, accounts.estate())));
     }
 
+    /** A replaced lease is about to be given up. What was set aside for it may also stand behind those that it had replaced. */
+    void drops(String id) {
+        Tab aside = byId.isEmpty() ? null : take(Tab.idAsideFor(id));
+        if (aside != null) {
+            leaseManager.replaced().predecessorsOf(id).stream()
+                    .map(Snapshot.HeldLease::id)
+                    .filter(earlier -> !byId.containsKey(Tab.idAsideFor(earlier)))
+                    .reduce((earlier, later) -> later)
+                    .ifPresentOrElse(earlier -> put(aside.setAsideFor(earlier)), () -> refund(aside));
+        }
+    }
+
     void released(String id) {
         successors.forgetOld(leases.clockMs());
         Tab tab = takeCharged(id);
@@ -265,20 +296,25 @@ public final class CoreHourTabs {
     }
 
     Outcome count(Entry.CountCoreHours count, long timeMs) {
-        arrears.owed().forEach((name, owed) -> pay(name, owed, count.paid(), timeMs));
+        Map<Integer, Long> offered = new HashMap<>();
+        for (int claim = 0; claim < count.paid().size(); claim++) {
+            offered.putIfAbsent(count.paid().resources()[claim], count.paid().amounts()[claim]);
+        }
+        arrears.owed().forEach((name, owed) -> pay(name, owed, offered, timeMs));
+        Set<Integer> spent = new HashSet<>(count.spent());
         for (int counted = 0;
                 counted < MOST_COUNTED_AT_ONCE
                         && !byDue.isEmpty()
                         && !byDue.first().dueAt().isAfter(leases.runTime());
                 counted++) {
-            recount(requireNonNull(takeCharged(byDue.first().id())), count.spent());
+            recount(requireNonNull(takeCharged(byDue.first().id())), spent);
         }
         return Accounts.DONE;
     }
 
-    private void pay(String name, long owed, Claims offered, long timeMs) {
+    private void pay(String name, long owed, Map<Integer, Long> offered, long timeMs) {
         int budget = accounts.estate().resourceIndex(name);
-        long amount = Math.min(owed, offered.amountOf(budget));
+        long amount = Math.min(owed, offered.getOrDefault(budget, 0L));
         if (isLifted(name)) {
             arrears.pay(name, owed, leases.runTime());
         } else if (amount > 0 && accounts.obstacle(Claims.of(budget, amount), Claims.NONE) == null) {
@@ -287,7 +323,7 @@ public final class CoreHourTabs {
         }
     }
 
-    private void recount(Tab charged, List<Integer> spent) {
+    private void recount(Tab charged, Set<Integer> spent) {
         Tab tab = covered(charged);
         if (tab.budgets().stream().anyMatch(this::isLifted)) {
             // If it came back it would be a new budget, which counts only later admissions.
@@ -310,7 +346,7 @@ public final class CoreHourTabs {
     }
 
     /** The budget that stops it, if it has used all that it has paid. */
-    private @Nullable String spentOf(Tab tab, List<Integer> spent) {
+    private @Nullable String spentOf(Tab tab, Set<Integer> spent) {
         long leftMs = tab.cover().until().msSince(leases.runTime());
         if (tab.prepaid().left() > 0 || leftMs > CoreHours.CREDIT_MS) {
             return null;

@@ -2,14 +2,17 @@ package dev.tollgate.admission.state;
 
 import dev.tollgate.ledger.Claims;
 import dev.tollgate.ledger.LedgerView;
+import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Guarantees;
 import dev.tollgate.model.Resource;
 import dev.tollgate.model.Tenant;
 import dev.tollgate.placement.AvailableCapacity;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.PriorityQueue;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
@@ -54,16 +57,35 @@ public interface Room extends AvailableCapacity {
                         - spareDemand().rigidWithout(replaced, resource));
     }
 
-    /** By tenant, the guaranteed millicores that nobody has reserved. There are none unless it is a site. */
-    default Map<String, Long> idleGuarantees(int resource) {
-        Map<String, Long> idle = new TreeMap<>();
+    /** By tenant, the largest amounts of guaranteed millicores that nobody has reserved. There are none unless it is a site. */
+    default Map<String, Long> idleGuarantees(int resource, int most) {
+        Comparator<ResourceState> leastFirst = Comparator.comparingLong(ResourceState::idle)
+                .thenComparing(pool -> pool.resource().name(), Comparator.reverseOrder());
+        PriorityQueue<ResourceState> largest = new PriorityQueue<>(leastFirst);
         for (ResourceState pool : poolsOf(get(resource))) {
-            String name = pool.resource().name();
-            if (pool.idle() > 0 && !Guarantees.isShared(name)) {
-                idle.put(Guarantees.tenantOf(name), pool.idle());
+            if (pool.idle() > 0
+                    && pool.rule == LoanRule.GUARANTEE
+                    && (largest.size() < most || leastFirst.compare(pool, largest.element()) > 0)) {
+                largest.add(pool);
+                if (largest.size() > most) {
+                    largest.remove();
+                }
             }
         }
+        Map<String, Long> idle = new HashMap<>();
+        largest.forEach(pool -> idle.put(Guarantees.tenantOf(pool.resource().name()), pool.idle()));
         return idle;
+    }
+
+    /** The site's {@link Overdraft}, by what is said to be in use. */
+    default long overdraftOf(ResourceState site) {
+        long uncovered = site.used();
+        List<ResourceState> pools = poolsOf(site);
+        for (int place = 0; uncovered > 0 && place < pools.size(); place++) {
+            ResourceState pool = pools.get(place);
+            uncovered -= Math.min(pool.capacity(), pool.used());
+        }
+        return Math.max(0, uncovered);
     }
 
     /** As if those claims had been released. */

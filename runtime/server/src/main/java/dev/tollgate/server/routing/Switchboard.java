@@ -95,6 +95,13 @@ public final class Switchboard implements Agent.Network {
                 .forEach(restore -> replacedCells.add(restore.history().cell()));
     }
 
+    /** Null unless a replica in this process has applied a batch. */
+    @Nullable
+    Estate estateOfReplica() {
+        ReplicaHandler replica = desk;
+        return replica == null ? null : replica.estate();
+    }
+
     /** Cells are only added, unless the version that added one was lost with its author. */
     private synchronized void useCells(List<Cell> cells) {
         for (int index = 0; index < cells.size(); index++) {
@@ -353,6 +360,7 @@ public final class Switchboard implements Agent.Network {
             WayBack back = (answer, left) -> from.send(addressing.answer(packet, answer), left);
             if (from.isDialled() || !turnsAwayAsACopy(packet, back)) {
                 noteReport(packet);
+                noteLeader(packet);
                 receive(packet.envelope(), back);
             }
             return;
@@ -395,6 +403,16 @@ public final class Switchboard implements Agent.Network {
             return true;
         }
         return false;
+    }
+
+    private void noteLeader(Packet packet) {
+        Packet.Header header = packet.header();
+        if (header != null
+                && packet.envelope() instanceof Envelope.Tell tell
+                && tell.message() instanceof Message.Gossip gossip
+                && gossip.cell() < routes.size()) {
+            routes.get(gossip.cell()).gossipedBy(header.from(), gossip.epoch());
+        }
     }
 
     private void noteReport(Packet packet) {

@@ -8,6 +8,7 @@ import dev.tollgate.ledger.usage.Grouping;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +26,7 @@ final class Shelves {
     /**
      * Every sheet of a shelf is stored with all its postings up to the end of that block.
      *
-     * @param period in blocks, until the next cut. It is a power of two, so that shelves come due together.
+     * @param period in blocks, until the next cut. Each divides the longer ones, so that shelves come due together.
      * @param guessed whether no fold has yet shown what the shelf's period should be
      */
     record Cut(long block, int period, boolean guessed) {
@@ -87,14 +88,17 @@ final class Shelves {
         return latest.values().stream().mapToLong(Cut::block).min().orElse(0);
     }
 
-    long firstDueBlock() {
-        return latest.values().stream().mapToLong(Cut::dueBlock).min().orElse(Long.MAX_VALUE);
+    long firstDueBlock(Predicate<Cut> among) {
+        return latest.values().stream()
+                .filter(among)
+                .mapToLong(Cut::dueBlock)
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
-    /** Those that are due with that block, and whose cut is no earlier than {@code leastCutBlock}. */
-    Map<Integer, Cut> dueWith(long block, long leastCutBlock) {
+    Map<Integer, Cut> dueWith(long block, Predicate<Cut> among) {
         Map<Integer, Cut> due = new TreeMap<>(latest);
-        due.values().removeIf(cut -> cut.dueBlock() != block || cut.block < leastCutBlock);
+        due.values().removeIf(cut -> cut.dueBlock() != block || !among.test(cut));
         return due;
     }
 
