@@ -41,7 +41,22 @@ Options that were not built:
 
 All have seed 1 and four cores of a machine whose other cores were busy. A run that was stopped has no audit.
 
-RUNS
+| code | scenario | verdict |
+| --- | --- | --- |
+| before, b067fadb | `flood` | Passed. The peak was 1,114 a second, and waits were normal after 4.25 s. |
+| before | `starved-leader` | Passed, but missed the handover, at 6.1 s. |
+| before | `flood`, wide | All 300 leases kept. It missed the waits before the flood. Stopped after that verdict. |
+| before | `starved-leader`, wide | **FAILED: all 300 leases lost.** The peak was 805 a second. The lead moved while every core was crowded. Stopped after that verdict. |
+| the four cures | `starved-leader`, wide | **FAILED: 200 leases lost.** The peak was 2,271 a second, and the lead stayed. Two grants came after 6.8 s, with 6.7 s left. It missed the handover, at 7.6 s. Stopped after that verdict. |
+| the four cures | `starved-leader`, wide, for thread dumps | Stopped after the crowding, with no verdict on the leases. The lead stayed, and commits took up to 4.4 s. |
+| the four cures | `grab` | **FAILED:** it did not start. |
+| and a thread for each chore | `archive-s3` | Stopped after 4.5 minutes, with no verdict. |
+| the same | `each-site` | **FAILED** at the first two sites, and then stopped. A short compilation shared its cores at the first. |
+| the same, with the other changes of that day | `busy-leader` | Passed, with all 10,000 leases. It missed the waits before the loss: a p99 of 6.0 s. |
+| the same | `busy-stop` | Passed, with all 10,000 leases. Waits were not normal within 12 s. |
+| the same | `busy-site` | Passed, with all 10,000 leases. Waits were not normal within 12 s. |
+| the same | `flood` | Passed, with all 300 leases. It missed the rate in the flood, 928 a second against a peak of 2,223, and waits were normal only after 9.25 s. |
+| the same | `starved-leader` | Passed, with no miss. Another replica led after 5.5 s. |
 
 ## What stands in the way
 

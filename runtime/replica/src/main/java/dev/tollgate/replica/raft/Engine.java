@@ -164,7 +164,7 @@ final class Engine implements Closeable {
                 participant.sensors::watchSpace,
                 this::tendFiles,
                 this::renewSeal);
-        // Each has a thread, since a hung disk holds up some. A scheduled pool would wake several threads for each step.
+        // Each has a thread, since a hung disk holds up some. A scheduled pool would wake several for each step.
         chores.forEach(chore -> watcher.execute(() -> repeat(chore)));
     }
 
