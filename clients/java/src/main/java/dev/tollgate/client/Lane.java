@@ -1,9 +1,6 @@
 package dev.tollgate.client;
 
-import dev.tollgate.formats.Json;
 import io.vertx.core.Future;
-import java.io.ByteArrayOutputStream;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -101,18 +98,13 @@ final class Lane implements Connections.User {
     }
 
     private HttpRequest batch(List<Call> calls) {
-        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        BatchBody body = new BatchBody();
+        long nowUs = loop.micros();
         while (!gathered.isEmpty() && calls.size() < MAX_BATCH_OPS && body.size() < MAX_BATCH_BYTES) {
             Call call = gathered.remove();
-            body.writeBytes(ascii(calls.isEmpty() ? "{\"ops\":[" : ","));
-            body.writeBytes(Json.bytes(call.leavingAt(loop.micros())));
+            body.add(call.leavingAt(nowUs));
             calls.add(call);
         }
-        body.writeBytes(ascii("]}"));
-        return new HttpRequest("POST", "/v1/batch?timeout_s=" + pace.timeoutS, body.toByteArray());
-    }
-
-    private static byte[] ascii(String text) {
-        return text.getBytes(StandardCharsets.US_ASCII);
+        return new HttpRequest("POST", "/v1/batch?timeout_s=" + pace.timeoutS, body.finish());
     }
 }

@@ -1,9 +1,11 @@
 package dev.tollgate.formats;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
+import dev.tollgate.model.Actual;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Speed;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
 import java.util.Arrays;
@@ -42,6 +44,10 @@ public final class JsonWriter {
             EventJson.write(this, event);
         } else if (value instanceof Query query) {
             QueryJson.write(this, query);
+        } else if (value instanceof Speed speed) {
+            HolderJson.write(this, speed);
+        } else if (value instanceof Actual actual) {
+            HolderJson.write(this, actual);
         } else {
             raw(Json.bytes(value));
         }
@@ -67,7 +73,7 @@ public final class JsonWriter {
         return this;
     }
 
-    JsonWriter number(double value) {
+    public JsonWriter number(double value) {
         long whole = (long) value;
         if (whole >= 0 && whole < PLAIN_BELOW && Double.compare((double) whole, value) == 0) {
             return whole(whole).raw('.').raw('0');
@@ -83,7 +89,7 @@ public final class JsonWriter {
         return this;
     }
 
-    JsonWriter text(String value) {
+    public JsonWriter text(String value) {
         int length = value.length();
         room(length + 2);
         byte[] to = bytes;
@@ -130,7 +136,7 @@ public final class JsonWriter {
     }
 
     /** The field's name comes with its comma. */
-    <T> void ifSet(byte[] field, @Nullable T value, BiConsumer<JsonWriter, T> write) {
+    public <T> void ifSet(byte[] field, @Nullable T value, BiConsumer<JsonWriter, T> write) {
         if (value != null) {
             write.accept(raw(field), value);
         }

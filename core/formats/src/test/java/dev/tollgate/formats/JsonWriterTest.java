@@ -2,6 +2,8 @@ package dev.tollgate.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tollgate.model.Actual;
+import dev.tollgate.model.Speed;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
@@ -35,6 +37,8 @@ class JsonWriterTest {
                     random.next(Query.class),
                     random.next(Event.Admit.class),
                     release,
+                    random.next(Speed.class),
+                    random.next(Actual.class),
                     random.next(Event.Reject.class, 1L, release.time()),
                     random.next(Event.Loan.class))) {
                 assertThat(out.value(value).take())

@@ -169,6 +169,9 @@ public enum Capability {
      */
     PAID_PROMISES(FeatureLevel.SIX),
 
+    /** Reads and cancellations of queries, and claims and offers of spare, are sent in the packed form too. */
+    PACKED_CLAIMS(FeatureLevel.SIX),
+
     /** A version may hold back the admissions of tenants that the next one puts under a quota. */
     JOINING_TENANTS(FeatureLevel.SIX),
 

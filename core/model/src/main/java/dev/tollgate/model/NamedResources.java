@@ -97,6 +97,9 @@ public final class NamedResources {
         if (amounts.size() > MOST) {
             throw new InvalidInputException(field, "has " + amounts.size() + " entries. Give at most " + MOST + ".");
         }
+        if (areAllAboveZero(field, amounts, most)) {
+            return SmallMap.sorted(amounts);
+        }
         Map<String, Double> sorted = new TreeMap<>();
         amounts.forEach((name, amount) -> {
             String entry = field + "." + Require.name(field, name);
@@ -106,7 +109,19 @@ public final class NamedResources {
         return SmallMap.of(sorted.keySet(), sorted.values());
     }
 
-    /** Likewise, and without the amounts of 0, which ask for nothing. */
+    /** Every node checks each input of each query, so the usual case makes no copy and no field's name. */
+    private static boolean areAllAboveZero(String field, Map<String, Double> amounts, double most) {
+        for (Map.Entry<String, Double> entry : amounts.entrySet()) {
+            Require.name(field, entry.getKey());
+            Double amount = entry.getValue();
+            if (amount == null || !(amount > 0 && amount <= most)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Checked, and without the amounts of 0, which ask for nothing. */
     static Map<String, Double> asked(@Nullable Map<String, Double> amounts) {
         return checked("resources", amounts, MOST_ASKED, false);
     }

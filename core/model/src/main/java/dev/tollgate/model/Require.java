@@ -6,14 +6,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The checks that constructors of what users write share. */
 public final class Require {
-    private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
-
     private Require() {}
 
     public static <T> T present(String field, @Nullable T value) {
@@ -33,7 +30,7 @@ public final class Require {
 
     public static String name(String field, @Nullable String value) {
         String name = text(field, present(field, value), 63);
-        if (!NAME.matcher(name).matches()) {
+        if (!isName(name)) {
             throw new InvalidInputException(
                     field, "is '" + name + "'. Start with a letter or digit, and use only A-Z a-z 0-9 . _ -");
         }
@@ -45,13 +42,21 @@ public final class Require {
             throw new InvalidInputException(
                     field, "has " + value.length() + " characters. Use at most " + longest + ".");
         }
+        if (!isText(value, longest)) {
+            throw new InvalidInputException(field, "holds half of a surrogate pair. Send whole characters.");
+        }
+        return value;
+    }
+
+    /** Whether {@link #text} takes it, for a caller whose field's name is dear to make. */
+    static boolean isText(String value, int longest) {
         for (int i = 0; i < value.length(); i++) {
             // It has no UTF-8 form, so what is stored would differ from what was asked.
             if (Character.isSurrogate(value.charAt(i)) && !Character.isSupplementaryCodePoint(value.codePointAt(i++))) {
-                throw new InvalidInputException(field, "holds half of a surrogate pair. Send whole characters.");
+                return false;
             }
         }
-        return value;
+        return value.length() <= longest;
     }
 
     public static <T> List<T> entries(String field, @Nullable List<T> values, int least, int most) {
@@ -95,6 +100,17 @@ public final class Require {
         return new InvalidInputException(
                 field,
                 "names the unknown site '" + name + "'. Use one of: " + known + (sites.size() > 20 ? ", ..." : "."));
+    }
+
+    private static boolean isName(String text) {
+        for (int i = 0; i < text.length(); i++) {
+            char next = text.charAt(i);
+            boolean letterOrDigit = next < 128 && Character.isLetterOrDigit(next);
+            if (!letterOrDigit && (i == 0 || (next != '.' && next != '_' && next != '-'))) {
+                return false;
+            }
+        }
+        return !text.isEmpty();
     }
 
     private static String plain(double number) {

@@ -2,12 +2,13 @@ package dev.tollgate.model;
 
 import java.util.AbstractMap;
 import java.util.AbstractSet;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,20 @@ public final class SmallMap<V> extends AbstractMap<String, V> {
     /** Each name must come once, and have its value at the same place. */
     public static <V> Map<String, V> of(Collection<String> names, Collection<V> values) {
         return names.isEmpty() ? Map.of() : new SmallMap<>(names.toArray(new String[0]), values.toArray());
+    }
+
+    /** In the order of the names. One that is so already is not copied, since each change to a query checks it all again. */
+    static <V> Map<String, V> sorted(Map<String, V> map) {
+        if (map instanceof SmallMap<V> small && small.isSorted()) {
+            return map;
+        }
+        String[] names = map.keySet().toArray(new String[0]);
+        Arrays.sort(names);
+        Object[] values = new Object[names.length];
+        for (int index = 0; index < names.length; index++) {
+            values[index] = map.get(names[index]);
+        }
+        return names.length == 0 ? Map.of() : new SmallMap<>(names, values);
     }
 
     @Override
@@ -66,15 +81,39 @@ public final class SmallMap<V> extends AbstractMap<String, V> {
 
             @Override
             public Iterator<Entry<String, V>> iterator() {
-                return IntStream.range(0, names.length)
-                        .mapToObj(index -> Map.entry(names[index], valueAt(index)))
-                        .iterator();
+                return new Entries();
             }
         };
+    }
+
+    private boolean isSorted() {
+        for (int index = 1; index < names.length; index++) {
+            if (names[index - 1].compareTo(names[index]) >= 0) {
+                return false;
+            }
+        }
+        return true;
     }
 
     @SuppressWarnings("unchecked")
     private V valueAt(int index) {
         return (V) values[index];
+    }
+
+    private final class Entries implements Iterator<Entry<String, V>> {
+        private int index;
+
+        @Override
+        public boolean hasNext() {
+            return index < names.length;
+        }
+
+        @Override
+        public Entry<String, V> next() {
+            if (!hasNext()) {
+                throw new NoSuchElementException();
+            }
+            return Map.entry(names[index], valueAt(index++));
+        }
     }
 }

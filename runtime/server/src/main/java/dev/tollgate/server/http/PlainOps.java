@@ -48,12 +48,29 @@ final class PlainOps {
                 case "op" -> kind = KINDS.get(in.text());
                 case "id" -> id = in.text();
                 case "query" -> query = PlainQueries.read(in, null);
-                case "actual" -> actual = in.byJackson(Actual.class);
+                case "actual" -> actual = in.entry(Limits.QUERY_BYTES, Actual.class, PlainOps::actual);
                 case "holder" -> holder = in.text();
                 case "waited_s" -> waitedS = in.number();
                 default -> throw PlainJson.notPlain();
             }
         }
         return new Op(kind, id, query, actual, holder, waitedS);
+    }
+
+    /** The rare one that has links' bytes is left to Jackson. */
+    private static Actual actual(PlainJson in) {
+        Double gb = null;
+        Double coreS = null;
+        Double fullSpeedS = null;
+        int object = in.object();
+        for (String field; (field = in.field(object)) != null; ) {
+            switch (field) {
+                case "gb" -> gb = in.number();
+                case "core_s" -> coreS = in.number();
+                case "full_speed_s" -> fullSpeedS = in.number();
+                default -> throw PlainJson.notPlain();
+            }
+        }
+        return new Actual(gb, coreS, null, fullSpeedS);
     }
 }

@@ -28,6 +28,7 @@ final class Addressing {
     private final Map<Mismatch, Long> dropped = new ConcurrentHashMap<>();
     private final AtomicLong warnAgainAtMs = new AtomicLong(Long.MIN_VALUE);
     private volatile boolean packs;
+    private volatile boolean packsClaims;
     private volatile @Nullable LocalReplica replica;
 
     Addressing(NodeConfig self, Sightings sightings, ToLongFunction<String> generationOfCell) {
@@ -47,6 +48,9 @@ final class Addressing {
         if (!packs && Capability.PACKED_MESSAGES.isIn(config.featureLevel())) {
             packs = true;
         }
+        if (!packsClaims && Capability.PACKED_CLAIMS.isIn(config.featureLevel())) {
+            packsClaims = true;
+        }
         if (config.clusterId() != null && sightings.clusterId() == null) {
             sightings.joinCluster(config.clusterId());
         }
@@ -63,14 +67,18 @@ final class Addressing {
                         && tell.message() instanceof Message.Gossip gossip
                 ? local.lastCommit(gossip.cell())
                 : null;
-        return new Packet(new Packet.Header(recipient, self.name(), log), envelope, packs);
+        return new Packet(new Packet.Header(recipient, self.name(), log), envelope, mayPack(envelope));
     }
 
     /** For a packet that was accepted. */
     Packet answer(Packet asked, Envelope envelope) {
         Recipient caller =
                 Recipient.caller(cluster(), requireNonNull(asked.header()).from());
-        return new Packet(new Packet.Header(caller, self.name(), null), envelope, packs);
+        return new Packet(new Packet.Header(caller, self.name(), null), envelope, mayPack(envelope));
+    }
+
+    private boolean mayPack(Envelope envelope) {
+        return packsClaims || (packs && !PackedPackets.needsPackedClaims(envelope));
     }
 
     /** Tells the sender of a dropped packet to look elsewhere. Null if it could not read that, or has sent one itself. */

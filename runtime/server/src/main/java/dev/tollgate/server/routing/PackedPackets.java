@@ -11,6 +11,7 @@ import dev.tollgate.formats.RecordLayout;
 import dev.tollgate.formats.Unpacker;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.spare.sites.SpareMessage;
 import java.nio.charset.StandardCharsets;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -50,7 +51,14 @@ final class PackedPackets {
         Kind.of(Message.Crossing.class),
         Kind.of(Message.Probe.class),
         Kind.of(Message.Gossip.class),
+        Kind.of(Request.Get.class),
+        Kind.of(Request.Cancel.class),
+        Kind.of(SpareMessage.Claims.class),
+        Kind.of(SpareMessage.Offers.class),
     };
+
+    /** Release 0.6.0 reads only so many of the kinds. */
+    private static final int FIRST_KINDS = 8;
 
     private record Kind<T extends Record>(Class<T> type, BiConsumer<Packer, T> writer, Function<Unpacker, T> reader) {
         static <T extends Record> Kind<T> of(Class<T> type) {
@@ -71,18 +79,16 @@ final class PackedPackets {
     @Nullable
     Packer pack(Packet.Header header, Envelope envelope) {
         Object content = contentOf(envelope);
-        int kind = 0;
-        while (!KINDS[kind].type.isInstance(content)) {
-            if (++kind == KINDS.length) {
-                return null;
-            }
+        int kind = kindOf(content);
+        if (kind == -1) {
+            return null;
         }
         boolean sameHeader = header.equals(lastHeader);
         boolean sameRest = envelope.equals(likeTheLast(callOf(envelope), content));
         out.clear();
         out.count(kind << FLAG_BITS | (sameHeader ? SAME_HEADER : 0) | (sameRest ? SAME_REST : 0));
         KINDS[kind].write(out, content);
-        if (!(envelope instanceof Envelope.Tell)) {
+        if (hasCall(content)) {
             out.count(callOf(envelope));
         }
         if (!sameRest) {
@@ -100,10 +106,29 @@ final class PackedPackets {
         Unpacker in = new Unpacker(bytes, 0);
         int start = (int) in.count();
         Object content = KINDS[start >>> FLAG_BITS].reader.apply(in);
-        long call = content instanceof Message ? 0 : in.count();
+        long call = hasCall(content) ? in.count() : 0;
         last = (start & SAME_REST) != 0 ? likeTheLast(call, content) : readRest(in, call, content);
         lastHeader = (start & SAME_HEADER) != 0 ? lastHeader : HEADER.read(in);
         return new Packet(requireNonNull(lastHeader), requireNonNull(last), true);
+    }
+
+    /** Whether its packed form waits for {@link dev.tollgate.model.Capability#PACKED_CLAIMS}. */
+    static boolean needsPackedClaims(Envelope envelope) {
+        return kindOf(contentOf(envelope)) >= FIRST_KINDS;
+    }
+
+    /** -1 if it has no packed form. */
+    private static int kindOf(Object content) {
+        for (int kind = 0; kind < KINDS.length; kind++) {
+            if (KINDS[kind].type.isInstance(content)) {
+                return kind;
+            }
+        }
+        return -1;
+    }
+
+    private static boolean hasCall(Object content) {
+        return content instanceof Request || content instanceof Answer;
     }
 
     /** Null unless the last envelope could carry that content. */
@@ -128,6 +153,8 @@ final class PackedPackets {
             return ask.request();
         } else if (envelope instanceof Envelope.Reply reply) {
             return reply.answer();
+        } else if (envelope instanceof Envelope.Spare spare) {
+            return spare.message();
         }
         return envelope instanceof Envelope.Tell tell ? tell.message() : envelope;
     }
@@ -145,6 +172,8 @@ final class PackedPackets {
     private static Envelope readRest(Unpacker in, long call, Object content) {
         if (content instanceof Message message) {
             return new Envelope.Tell(message);
+        } else if (content instanceof SpareMessage message) {
+            return new Envelope.Spare(message);
         }
         int cell = (int) in.count();
         return content instanceof Request

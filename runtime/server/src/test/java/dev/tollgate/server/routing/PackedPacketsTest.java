@@ -11,6 +11,7 @@ import dev.tollgate.model.Recipient;
 import dev.tollgate.model.Site;
 import dev.tollgate.model.Topology;
 import dev.tollgate.testing.RandomRecords;
+import dev.tollgate.spare.sites.SpareMessage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,10 @@ class PackedPacketsTest {
                             ask(Request.Submit.class),
                             ask(Request.Complete.class),
                             ask(Request.Renew.class),
+                            ask(Request.Get.class),
+                            ask(Request.Cancel.class),
+                            new Envelope.Spare(random.next(SpareMessage.Claims.class)),
+                            new Envelope.Spare(random.next(SpareMessage.Offers.class)),
                             reply(Answer.Recorded.class),
                             new Envelope.Tell(random.next(Message.Echo.class)),
                             new Envelope.Tell(random.next(Message.Probe.class)),
