@@ -97,7 +97,7 @@ final class Call {
     }
 
     static Call submit(Query query) {
-        Pace pace = query.longestWaitS() > 0 ? Pace.MAY_WAIT : Pace.DECISION;
+        Pace pace = query.longestWaitS() > Query.NO_WAIT_S ? Pace.MAY_WAIT : Pace.DECISION;
         return new Call(pace, QueryRecord.class, query.id(), new Operation(Op.SUBMIT, null, query, null, null), null);
     }
 

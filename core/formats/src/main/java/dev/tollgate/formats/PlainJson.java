@@ -2,6 +2,7 @@ package dev.tollgate.formats;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import dev.tollgate.model.InvalidInputException;
+import dev.tollgate.model.SmallMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -108,7 +109,7 @@ public final class PlainJson {
         while (hasNext('}', values.isEmpty())) {
             require(values.put(key(), each.apply(this)) == null);
         }
-        return values;
+        return SmallMap.of(values.keySet(), values.values());
     }
 
     /** An object of at most so many bytes. If it alone is not plain, the rest of the document can still be. */

@@ -1,6 +1,7 @@
 package dev.tollgate.formats;
 
 import dev.tollgate.model.Amounts;
+import dev.tollgate.model.SmallMap;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -15,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Unpacker {
     private static final double[] POWERS_OF_TEN = {1, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6};
     private static final int LONGEST_SHARED_NAME = 128;
+
+    /** Past this, a hash table finds a name sooner than a search does. */
+    private static final int MOST_IN_A_SMALL_MAP = 8;
 
     /** Live leases would each hold their own copies of a few names. Threads race here, which can only cause a miss. */
     private static final @Nullable Name[] RECENT_NAMES = new Name[1 << 14];
@@ -164,8 +168,14 @@ public final class Unpacker {
     /** In the order of writing. */
     <T> Map<String, T> map(Function<Unpacker, T> each) {
         int size = size();
-        if (size <= 1) {
-            return size == 0 ? Map.of() : Map.of(key(), each.apply(this));
+        if (size == 0) {
+            return Map.of();
+        } else if (size <= MOST_IN_A_SMALL_MAP) {
+            SmallMap.Builder<T> few = new SmallMap.Builder<>(size);
+            for (int index = 0; index < size; index++) {
+                few.add(key(), each.apply(this));
+            }
+            return few.build();
         }
         Map<String, T> values = new LinkedHashMap<>(size + size / 2);
         for (int index = 0; index < size; index++) {

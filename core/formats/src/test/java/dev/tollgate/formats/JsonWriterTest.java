@@ -3,10 +3,10 @@ package dev.tollgate.formats;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tollgate.model.Actual;
-import dev.tollgate.model.Speed;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
+import dev.tollgate.model.Speed;
 import dev.tollgate.testing.RandomRecords;
 import java.nio.charset.StandardCharsets;
 import java.util.List;

@@ -23,12 +23,12 @@ public final class Footprint {
             return 0;
         }
         long bytes = of(query.tenant()) + of(query.replaces()) + of(query.computeSites());
-        if (!query.labels().isEmpty()) {
-            for (Map.Entry<String, String> label : query.labels().entrySet()) {
-                bytes += OBJECT_BYTES + of(label.getKey()) + of(label.getValue());
+        // Indexes, since every replica does this for each decision, and iterators of many classes made it slow.
+        if (query.labels() instanceof SmallMap<String> labels) {
+            for (int at = 0; at < labels.size(); at++) {
+                bytes += OBJECT_BYTES + of(labels.nameAt(at)) + of(labels.valueAt(at));
             }
         }
-        // Indexes, since every replica does this for each decision, and iterators of many classes made it slow.
         for (int at = 0; at < query.inputs().size(); at++) {
             Input input = query.inputs().get(at);
             bytes += OBJECT_BYTES + of(input.name()) + of(input.group()) + of(input.sites()) + of(input.allowedSites());
@@ -69,7 +69,18 @@ public final class Footprint {
     }
 
     private static long ofAmounts(Map<String, Double> byName) {
-        return byName.isEmpty() ? 0 : 2 * OBJECT_BYTES * (1 + byName.size()) + of(byName.keySet());
+        return byName.isEmpty() ? 0 : 2 * OBJECT_BYTES * (1 + byName.size()) + ofNames(byName);
+    }
+
+    private static long ofNames(Map<String, ?> byName) {
+        if (!(byName instanceof SmallMap<?> small)) {
+            return of(byName.keySet());
+        }
+        long bytes = 0;
+        for (int at = 0; at < small.size(); at++) {
+            bytes += of(small.nameAt(at));
+        }
+        return bytes;
     }
 
     public static long of(@Nullable Actual actual) {

@@ -97,7 +97,7 @@ public final class NamedResources {
         if (amounts.size() > MOST) {
             throw new InvalidInputException(field, "has " + amounts.size() + " entries. Give at most " + MOST + ".");
         }
-        if (areAllAboveZero(field, amounts, most)) {
+        if (amounts instanceof SmallMap<Double> small && areAllAboveZero(field, small, most)) {
             return SmallMap.sorted(amounts);
         }
         Map<String, Double> sorted = new TreeMap<>();
@@ -110,11 +110,11 @@ public final class NamedResources {
     }
 
     /** Every node checks each input of each query, so the usual case makes no copy and no field's name. */
-    private static boolean areAllAboveZero(String field, Map<String, Double> amounts, double most) {
-        for (Map.Entry<String, Double> entry : amounts.entrySet()) {
-            Require.name(field, entry.getKey());
-            Double amount = entry.getValue();
-            if (amount == null || !(amount > 0 && amount <= most)) {
+    private static boolean areAllAboveZero(String field, SmallMap<Double> amounts, double most) {
+        for (int index = 0; index < amounts.size(); index++) {
+            Require.name(field, amounts.nameAt(index));
+            double amount = amounts.valueAt(index);
+            if (!(amount > 0 && amount <= most)) {
                 return false;
             }
         }

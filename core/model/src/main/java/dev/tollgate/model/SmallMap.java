@@ -29,6 +29,30 @@ public final class SmallMap<V> extends AbstractMap<String, V> {
         return names.isEmpty() ? Map.of() : new SmallMap<>(names.toArray(new String[0]), values.toArray());
     }
 
+    /** Takes a known number of entries, and each name once. */
+    public static final class Builder<V> {
+        private final String[] names;
+        private final Object[] values;
+        private int size;
+
+        public Builder(int entries) {
+            names = new String[entries];
+            values = new Object[entries];
+        }
+
+        public void add(String name, V value) {
+            names[size] = name;
+            values[size++] = value;
+        }
+
+        public Map<String, V> build() {
+            if (size < names.length) {
+                throw new IllegalStateException("It has " + size + " of " + names.length + " entries.");
+            }
+            return size == 0 ? Map.of() : new SmallMap<>(names, values);
+        }
+    }
+
     /** In the order of the names. One that is so already is not copied, since each change to a query checks it all again. */
     static <V> Map<String, V> sorted(Map<String, V> map) {
         if (map instanceof SmallMap<V> small && small.isSorted()) {
@@ -95,8 +119,12 @@ public final class SmallMap<V> extends AbstractMap<String, V> {
         return true;
     }
 
+    String nameAt(int index) {
+        return names[index];
+    }
+
     @SuppressWarnings("unchecked")
-    private V valueAt(int index) {
+    V valueAt(int index) {
         return (V) values[index];
     }
 

@@ -3,6 +3,8 @@ package dev.tollgate.server.spare;
 import dev.tollgate.replica.store.Threads;
 import dev.tollgate.spare.sites.SpareTimes;
 import dev.tollgate.transport.Monotonic;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
@@ -25,6 +27,9 @@ public final class SpareThread implements AutoCloseable {
     private final Semaphore places = new Semaphore(MOST_QUEUED);
     private final Queue<LongConsumer> urgent = new ConcurrentLinkedQueue<>();
     private final Semaphore urgentPlaces = new Semaphore(MOST_QUEUED);
+
+    /** Waking the thread costs more than a holder's call does, so all that come before it has woken share one turn. */
+    private List<LongConsumer> queued = new ArrayList<>();
 
     /** False if it was dropped. {@code size} is how many queries it concerns. */
     boolean offer(int size, LongConsumer task) {
@@ -50,9 +55,12 @@ public final class SpareThread implements AutoCloseable {
     }
 
     /** For what is rare, or bounded by its sender. False only once the node is stopping. */
-    boolean run(LongConsumer task) {
+    synchronized boolean run(LongConsumer task) {
         try {
-            thread.execute(() -> runAfterUrgent(task));
+            if (queued.isEmpty()) {
+                thread.execute(() -> takeQueued().forEach(this::runAfterUrgent));
+            }
+            queued.add(task);
             return true;
         } catch (RejectedExecutionException stopping) {
             return false;
@@ -67,6 +75,12 @@ public final class SpareThread implements AutoCloseable {
     @Override
     public void close() {
         thread.shutdown();
+    }
+
+    private synchronized List<LongConsumer> takeQueued() {
+        List<LongConsumer> taken = queued;
+        queued = new ArrayList<>();
+        return taken;
     }
 
     private void runAfterUrgent(LongConsumer task) {
