@@ -172,6 +172,9 @@ public enum Capability {
      */
     PAID_PROMISES(FeatureLevel.SIX),
 
+    /** A node asks with one request which of many queries on spare have ended, where it read each by itself. */
+    JOINT_LEASE_CHECKS(FeatureLevel.SIX),
+
     /** Reads and cancellations of queries, and claims and offers of spare, are sent in the packed form too. */
     PACKED_CLAIMS(FeatureLevel.SIX),
 

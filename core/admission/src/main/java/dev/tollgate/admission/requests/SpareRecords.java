@@ -39,6 +39,7 @@ public final class SpareRecords {
 
     public void register(Parts parts) {
         parts.serve(Request.NoteSpare.class, this::note);
+        parts.serve(Request.CheckLeases.class, this::check);
     }
 
     public void takeUp(Applied applied) {
@@ -91,6 +92,17 @@ public final class SpareRecords {
             known.stream().filter(note -> note.stop() != null).forEach(note -> underWay.remove(note.id()));
             return NOTED;
         });
+    }
+
+    /** The barrier keeps a deposed leader from saying that they are all held. */
+    private void check(Request.CheckLeases request, Consumer<Answer> reply) {
+        context.proposals()
+                .add(
+                        new Entry.Barrier(),
+                        reply,
+                        outcome -> new Answer.NotHeld(request.ids().stream()
+                                .filter(id -> context.leases().find(id) == null)
+                                .toList()));
     }
 
     private boolean wasAdmitted(SpareNote note) {

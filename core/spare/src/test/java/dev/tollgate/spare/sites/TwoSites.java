@@ -49,6 +49,8 @@ final class TwoSites {
     final List<SpareNote> notes = new ArrayList<>();
     final Deposits deposits = new Deposits(100);
     final List<String> leasesRead = new ArrayList<>();
+    final List<List<String>> leasesChecked = new ArrayList<>();
+    final Map<String, Integer> claimsSentTo = new HashMap<>();
     final List<String> forgotten = new ArrayList<>();
     long healthyMillicores = Long.MAX_VALUE;
     long now = 1000 * SECOND;
@@ -59,7 +61,14 @@ final class TwoSites {
     private final Map<String, Told> told = new HashMap<>();
     private final Queue<Map.Entry<String, Runnable>> underWay = new ArrayDeque<>();
 
+    private final int mostShares;
+
     TwoSites() {
+        this(100);
+    }
+
+    TwoSites(int mostShares) {
+        this.mostShares = mostShares;
         List.of("a1", "a2", "b1", "b2").forEach(this::startAgent);
         List.of("x", "y").forEach(node -> desks.put(node, new SpeedDesk(new Wires(node))));
         run(3 * SECOND);
@@ -67,7 +76,7 @@ final class TwoSites {
 
     void startAgent(String name) {
         String site = name.substring(0, 1);
-        SiteSpare agent = new SiteSpare(name, site, 100);
+        SiteSpare agent = new SiteSpare(name, site, mostShares);
         agent.useSiblings(List.of(site + (name.endsWith("1") ? 2 : 1)));
         agent.useNotes(notes::add);
         agents.put(name, agent);
@@ -204,6 +213,7 @@ final class TwoSites {
 
         @Override
         public void sendToSite(String site, Claims claims) {
+            claimsSentTo.merge(site, claims.claims().size(), Integer::sum);
             for (String agent : List.of(site + 1, site + 2)) {
                 send(node, agent, () -> {
                     Offers offers = agents.get(agent).hear(claims, now);
@@ -217,6 +227,11 @@ final class TwoSites {
         @Override
         public void readLease(String id) {
             leasesRead.add(id);
+        }
+
+        @Override
+        public void checkLeases(List<String> ids) {
+            leasesChecked.add(List.copyOf(ids));
         }
 
         @Override

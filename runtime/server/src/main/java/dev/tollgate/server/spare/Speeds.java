@@ -20,8 +20,10 @@ import dev.tollgate.spare.Rank;
 import dev.tollgate.spare.sites.SpareMessage;
 import dev.tollgate.spare.sites.SpeedDesk;
 import dev.tollgate.transport.Monotonic;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -262,6 +264,32 @@ public final class Speeds {
                     request,
                     Deadline.after(ClusterRouter.VIEW_TIMEOUT_MS),
                     answer -> overhear(request, answer, askedAt));
+        }
+
+        @Override
+        public void checkLeases(List<String> ids) {
+            Estate estate = cluster.estate();
+            Map<Integer, List<String>> byHome = new TreeMap<>();
+            for (String id : ids) {
+                if (estate.has(Capability.JOINT_LEASE_CHECKS) && estate.knowsHomeOf(id)) {
+                    byHome.computeIfAbsent(estate.homeOf(id), cell -> new ArrayList<>()).add(id);
+                } else {
+                    readLease(id);
+                }
+            }
+            byHome.forEach(this::check);
+        }
+
+        /** With no answer they keep their spare, as after a lost read, and are checked again. */
+        private void check(int home, List<String> ids) {
+            var unused = cluster.ask(home, new Request.CheckLeases(ids), Deadline.after(ClusterRouter.VIEW_TIMEOUT_MS))
+                    .thenAccept(answer -> {
+                        if (answer instanceof Answer.NotHeld ended) {
+                            ended.ids().forEach(this::readLease);
+                        } else if (answer instanceof Answer.Gone || answer instanceof Answer.Misdirected) {
+                            ids.forEach(this::readLease);
+                        }
+                    });
         }
 
         @Override
