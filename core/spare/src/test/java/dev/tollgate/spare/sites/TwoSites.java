@@ -50,8 +50,8 @@ final class TwoSites {
     final Deposits deposits = new Deposits(100);
     final List<String> leasesRead = new ArrayList<>();
     final List<List<String>> leasesChecked = new ArrayList<>();
-    final Map<String, Integer> claimsSentTo = new HashMap<>();
     final List<String> forgotten = new ArrayList<>();
+    final Map<String, Integer> claimsSent = new HashMap<>();
     long healthyMillicores = Long.MAX_VALUE;
     long now = 1000 * SECOND;
 
@@ -213,7 +213,7 @@ final class TwoSites {
 
         @Override
         public void sendToSite(String site, Claims claims) {
-            claimsSentTo.merge(site, claims.claims().size(), Integer::sum);
+            claims.claims().forEach(claim -> claimsSent.merge(claim.id(), 1, Integer::sum));
             for (String agent : List.of(site + 1, site + 2)) {
                 send(node, agent, () -> {
                     Offers offers = agents.get(agent).hear(claims, now);
