@@ -272,7 +272,8 @@ public final class Speeds {
             Map<Integer, List<String>> byHome = new TreeMap<>();
             for (String id : ids) {
                 if (estate.has(Capability.JOINT_LEASE_CHECKS) && estate.knowsHomeOf(id)) {
-                    byHome.computeIfAbsent(estate.homeOf(id), cell -> new ArrayList<>()).add(id);
+                    byHome.computeIfAbsent(estate.homeOf(id), cell -> new ArrayList<>())
+                            .add(id);
                 } else {
                     readLease(id);
                 }
