@@ -6,6 +6,7 @@ import dev.tollgate.admission.Request;
 import dev.tollgate.model.ArchivedCell;
 import dev.tollgate.model.CapacityView.ReplicaView;
 import dev.tollgate.model.ClusterConfig;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.DecisionTimes;
 import dev.tollgate.replica.HeapShare;
@@ -107,6 +108,11 @@ public interface LocalReplica extends HistoryReader, AutoCloseable {
 
     /** Null until it has applied a batch. */
     default Envelope.@Nullable InForce inForce() {
+        return null;
+    }
+
+    /** That of {@link #config}, if it has one built. */
+    default @Nullable Estate estate() {
         return null;
     }
 

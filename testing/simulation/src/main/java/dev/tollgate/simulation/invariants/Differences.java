@@ -1,5 +1,6 @@
 package dev.tollgate.simulation.invariants;
 
+import dev.tollgate.model.Estate;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -21,7 +22,8 @@ final class Differences {
             LeaseManager.history Ledger.history LevelTwoPromises.history LeaseManager.released LeaseManager.changed
             LeaseManager.newlyReplaced Lapses.expire BatchDatedSpending.day BatchDatedSpending.dayJustBefore
             Leases.touched Held.touched LedgerView.estate Totals.lastCopy Totals.changed LeaseManager.reports
-            LeaseManager.decisions Held.decided Held.packed Held.submitter Held.ownTransferMs Held.keptAtMs""".split("\\s+"));
+            LeaseManager.decisions Held.decided Held.packed Held.submitter Held.ownTransferMs Held.keptAtMs
+            Estate.lastNext""".split("\\s+"));
 
     private static final ClassValue<List<Field>> FIELDS = new ClassValue<>() {
         @Override
@@ -94,6 +96,8 @@ final class Differences {
     }
 
     private @Nullable String inFields(Object one, Object other) {
+        fillIn(one);
+        fillIn(other);
         try {
             for (Field field : FIELDS.get(one.getClass())) {
                 String found = find(field.get(one), field.get(other));
@@ -104,6 +108,15 @@ final class Differences {
             return null;
         } catch (IllegalAccessException fault) {
             throw new IllegalStateException(fault);
+        }
+    }
+
+    /** An estate looks a tenant's resources up on demand, so they are all asked for before they are compared. */
+    private static void fillIn(Object value) {
+        if (value instanceof Estate estate) {
+            estate.topology()
+                    .tenants()
+                    .forEach(tenant -> estate.limitIndexesOf(estate.tenants().of(tenant.name())));
         }
     }
 
