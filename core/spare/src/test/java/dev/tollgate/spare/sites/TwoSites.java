@@ -49,6 +49,7 @@ final class TwoSites {
     final List<SpareNote> notes = new ArrayList<>();
     final Deposits deposits = new Deposits(100);
     final List<String> leasesRead = new ArrayList<>();
+    final List<List<String>> leasesChecked = new ArrayList<>();
     final List<String> forgotten = new ArrayList<>();
     final Map<String, Integer> claimsSent = new HashMap<>();
     long healthyMillicores = Long.MAX_VALUE;
@@ -226,6 +227,11 @@ final class TwoSites {
         @Override
         public void readLease(String id) {
             leasesRead.add(id);
+        }
+
+        @Override
+        public void checkLeases(List<String> ids) {
+            leasesChecked.add(List.copyOf(ids));
         }
 
         @Override
