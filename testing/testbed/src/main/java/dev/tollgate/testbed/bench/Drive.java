@@ -49,6 +49,7 @@ final class Drive {
                 .auditedCells(trial.share.of() == 1 ? null : trial.share.homes(layout.cells()))
                 .skippedEvents(storedEvents)
                 .startAt(trial.startAt)
+                .outages(trial.outages)
                 .idTag("")
                 .mix(trial.mixed ? new Mix(trial.seed) : null)
                 .progress(progress);

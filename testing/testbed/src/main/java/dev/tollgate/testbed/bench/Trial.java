@@ -1,5 +1,8 @@
 package dev.tollgate.testbed.bench;
 
+import dev.tollgate.audit.Outage;
+import java.util.function.Supplier;
+import java.util.List;
 import dev.tollgate.analysis.workload.Estates;
 import dev.tollgate.analysis.workload.Mix;
 import dev.tollgate.analysis.workload.Workload;
@@ -57,6 +60,8 @@ public final class Trial {
     public long seed = ThreadLocalRandom.current().nextLong(1000, 1_000_000_000);
     public Share share = Share.ALL;
     public @Nullable Instant startAt;
+    /** Is asked once the traffic has ended. Without any, the audit cannot test the fourth promise. */
+    public Supplier<List<Outage>> outages = List::of;
 
     Trial(Row row) {
         this.row = row;

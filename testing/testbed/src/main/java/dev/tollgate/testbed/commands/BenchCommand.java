@@ -1,5 +1,6 @@
 package dev.tollgate.testbed.commands;
 
+import dev.tollgate.console.OutageList;
 import dev.tollgate.console.ClientCommand;
 import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.formats.Documents;
@@ -33,6 +34,9 @@ final class BenchCommand extends ClientCommand {
     @Mixin
     private final TrialOptions settings = new TrialOptions();
 
+    @Mixin
+    private final OutageList outages = new OutageList();
+
     BenchCommand() {
         super(60);
     }
@@ -42,6 +46,7 @@ final class BenchCommand extends ClientCommand {
         Bench bench = new Bench(err()::line);
         List<BenchReport> results = new ArrayList<>();
         for (Trial trial : rows.stream().map(settings::of).toList()) {
+            trial.outages = outages::read;
             BenchReport result = cluster.dir == null && cluster.urls == null
                     ? bench.run(trial, scratch)
                     : bench.run(trial, new Venue(cluster.targets(), cluster.options(), localNodes()));
