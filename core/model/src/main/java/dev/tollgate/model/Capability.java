@@ -172,6 +172,12 @@ public enum Capability {
      */
     PAID_PROMISES(FeatureLevel.SIX),
 
+    /** A node asks with one request which of many queries on spare have ended, where it read each by itself. */
+    JOINT_LEASE_CHECKS(FeatureLevel.SIX),
+
+    /** Reads and cancellations of queries, and claims and offers of spare, are sent in the packed form too. */
+    PACKED_CLAIMS(FeatureLevel.SIX),
+
     /** A version may hold back the admissions of tenants that the next one puts under a quota. */
     JOINING_TENANTS(FeatureLevel.SIX),
 

@@ -7,6 +7,7 @@ import dev.tollgate.formats.Unpacker;
 import dev.tollgate.ledger.usage.Change;
 import dev.tollgate.ledger.usage.Holding;
 import dev.tollgate.ledger.usage.Posting;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,11 +19,13 @@ import java.util.function.Predicate;
  * admission from the lease to the last hold, so that compression makes little of it.
  *
  * <pre>
- * posting = (ms since the last, frees) leaseMs labels change... END
+ * posting = (ms since the last, holds) leaseMs labels change... END
  * change  = (kind, which fields follow) fields
  * </pre>
  */
+@SuppressWarnings("EnumOrdinal")
 final class PostingCodec {
+    private static final Posting.Holds[] HOLDS = Posting.Holds.values();
     private static final Change.Kind[] KINDS = Change.Kind.values();
     private static final int END = 0;
     private static final int KIND_MASK = 7;
@@ -35,6 +38,7 @@ final class PostingCodec {
     private static final int SECOND = 1 << 9;
 
     private final Words words;
+    private final Packer scratch = new Packer();
 
     PostingCodec(Words words) {
         this.words = words;
@@ -42,7 +46,7 @@ final class PostingCodec {
 
     /** @param lastMs the time of the chunk's posting before, or 0 */
     void write(Packer out, Posting posting, long lastMs) {
-        out.count((posting.timeMs() - lastMs) << 1 | (posting.frees() ? 1 : 0));
+        out.count((posting.timeMs() - lastMs) << 2 | posting.holds().ordinal());
         out.count(posting.leaseMs());
         writeLabels(out, posting.labels());
         writeChanges(out, posting.changes());
@@ -54,17 +58,20 @@ final class PostingCodec {
         long timeMs = 0;
         for (Unpacker in = new Unpacker(chunk, 0); in.hasMore(); ) {
             long head = in.count();
-            timeMs += head >> 1;
+            timeMs += head >> 2;
             long leaseMs = in.count();
-            postings.add(
-                    new Posting(tenant, readLabels(in, wantedKeys), timeMs, leaseMs, (head & 1) == 1, readChanges(in)));
+            postings.add(new Posting(
+                    tenant, readLabels(in, wantedKeys), timeMs, leaseMs, HOLDS[(int) head & 3], readChanges(in)));
         }
         return postings;
     }
 
     void write(Packer out, Holding holding) {
         out.text(holding.tenant());
-        writeLabels(out, holding.labels());
+        scratch.clear();
+        writeLabels(scratch, holding.labels());
+        out.count(scratch.size());
+        out.append(scratch);
         out.count(holding.leaseMs());
         writeChanges(out, holding.holds());
         out.count(holding.needs().size());
@@ -75,7 +82,7 @@ final class PostingCodec {
     }
 
     Holding readHolding(Unpacker in) {
-        return new Holding(in.text(), readLabels(in, key -> true), in.count(), readChanges(in), readNeeds(in));
+        return new Holding(in.text(), new PackedLabels(in.blob()), in.count(), readChanges(in), readNeeds(in));
     }
 
     private Map<String, Long> readNeeds(Unpacker in) {
@@ -87,7 +94,30 @@ final class PostingCodec {
         return needs;
     }
 
+    /** The labels of a holding are only copied into its postings, so they stay bytes. */
+    final class PackedLabels extends AbstractList<Posting.Label> {
+        private final byte[] bytes;
+
+        private PackedLabels(byte[] bytes) {
+            this.bytes = bytes;
+        }
+
+        @Override
+        public Posting.Label get(int index) {
+            return readLabels(new Unpacker(bytes, 0), key -> true).get(index);
+        }
+
+        @Override
+        public int size() {
+            return (int) new Unpacker(bytes, 0).count();
+        }
+    }
+
     private void writeLabels(Packer out, List<Posting.Label> labels) {
+        if (labels instanceof PackedLabels packed) {
+            out.append(packed.bytes, 0, packed.bytes.length);
+            return;
+        }
         out.count(labels.size());
         for (Posting.Label label : labels) {
             words.write(out, label.key());
@@ -97,7 +127,7 @@ final class PostingCodec {
 
     private List<Posting.Label> readLabels(Unpacker in, Predicate<String> wantedKeys) {
         int count = (int) in.count();
-        List<Posting.Label> labels = new ArrayList<>(count);
+        List<Posting.Label> labels = new ArrayList<>();
         for (; count > 0; count--) {
             String key = requireNonNull(words.read(in));
             if (wantedKeys.test(key)) {
@@ -109,7 +139,6 @@ final class PostingCodec {
         return labels;
     }
 
-    @SuppressWarnings("EnumOrdinal")
     private void writeChanges(Packer out, List<Change> changes) {
         for (Change change : changes) {
             int head = (change.kind().ordinal() + 1)
