@@ -10,7 +10,7 @@ The copies lived long enough to be collected, which took about as long again.
 
 **Fix.** [The edit is drafted on another thread, and each estate is built once,](../large-edits.md) from the one before.
 
-**Tests.** `LargeEditTest` counts what the leader's thread allocates during an edit of 5,000 tenants. `DraftedVersionTest` shows that an overtaken draft is checked again. `NextEstateTest` compares estates that are built from earlier ones with fresh ones.
+**Tests.** `LargeEditTest` counts what the applying thread allocates during an edit of 5,000 tenants. `DraftedVersionTest` shows that an overtaken draft is checked again. `NextEstateTest` compares estates that are built from earlier ones with fresh ones.
 
 **Run again.** The waits were 0.24 to 0.36 s, on four cores of a busy machine with only the quick compiler.
 

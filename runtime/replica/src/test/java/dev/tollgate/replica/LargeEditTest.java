@@ -14,11 +14,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Isolated;
 
-/** Work is counted in the bytes that a thread allocates. */
+/** Work is counted in the bytes that a thread allocates. A leader that drafted the edit itself would leave the ledger to build it again. */
+@Isolated("A process remembers only its last two large configurations")
 @Timeout(120)
 class LargeEditTest {
     private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
@@ -28,16 +31,18 @@ class LargeEditTest {
     Path root;
 
     @Test
-    void theLeadersThreadBuildsNoEstateForAnEditOfManyTenants() throws Exception {
+    void theLedgerFindsTheEstateOfAnEditBuiltAlready() throws Exception {
         try (TestCell cell = new TestCell(root, 1, TestCell.PLAIN, 0).startAll()) {
             Topology founding = Samples.charter(1).topology();
             ClusterConfig large = amend(cell, founding.withTenants(teamsOf(10)), 1);
-            long leader = ((Thread) Internals.read(Internals.read(cell.get(0), "leaderThread"), "thread")).getId();
+            Object state = Internals.read(Internals.division(cell.get(0)), "state");
+            Object updater = ((Supplier<?>) Internals.read(state, "stateMachineUpdater")).get();
+            long applier = ((Thread) Internals.read(updater, "updater")).getId();
             long self = Thread.currentThread().getId();
 
             long forAnEstate = allocatedBy(self, () -> new Estate(large));
             long forTheEdit =
-                    allocatedBy(leader, () -> amend(cell, founding.withTenants(teamsOf(11)), large.version()));
+                    allocatedBy(applier, () -> amend(cell, founding.withTenants(teamsOf(11)), large.version()));
 
             assertThat(forTheEdit).isLessThan(forAnEstate);
         }

@@ -20,17 +20,34 @@ final class RunningQueries {
     /** A decision's cost goes with its inputs. These take a few milliseconds. */
     private static final int INPUTS_PER_SWEEP = 600;
 
+    private static final int SORTED_PER_SWEEP = 10_000;
+
     private final LeaderContext context;
     private final Decisions decisions;
     private final Queue<String> unread = new ArrayDeque<>();
     /** These reserve no site or link, so only this reading keeps a drained site from being called empty. */
     private final Queue<String> unreadOnSpare = new ArrayDeque<>();
 
+    /** Those that are in neither queue yet. */
+    private final Queue<HeldLease> unsorted;
+
     RunningQueries(LeaderContext context, Decisions decisions, List<HeldLease> inherited) {
         this.context = context;
         this.decisions = decisions;
-        inherited.forEach(lease -> (isOnSpareAlone(lease) ? unreadOnSpare : unread).add(lease.id()));
-        context.states().spareDemand().setIncomplete(!unreadOnSpare.isEmpty());
+        unsorted = new ArrayDeque<>(inherited);
+        sortSome();
+        sayWhetherIncomplete();
+    }
+
+    private void sortSome() {
+        for (int sorted = 0; sorted < SORTED_PER_SWEEP && !unsorted.isEmpty(); sorted++) {
+            HeldLease lease = unsorted.remove();
+            (isOnSpareAlone(lease) ? unreadOnSpare : unread).add(lease.id());
+        }
+    }
+
+    private void sayWhetherIncomplete() {
+        context.states().spareDemand().setIncomplete(!unsorted.isEmpty() || !unreadOnSpare.isEmpty());
     }
 
     void register(Parts parts) {
@@ -49,8 +66,9 @@ final class RunningQueries {
 
     /** A cell whose queries have no deadlines reads no others. */
     private void readSome() {
+        sortSome();
         read(unreadOnSpare);
-        context.states().spareDemand().setIncomplete(!unreadOnSpare.isEmpty());
+        sayWhetherIncomplete();
         if (context.pricing().hasSeenDeadlines()) {
             read(unread);
         }

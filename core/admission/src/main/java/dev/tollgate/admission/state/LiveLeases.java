@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -43,8 +44,9 @@ public final class LiveLeases {
     private static final long BYTES_PER_CLAIM = Integer.BYTES + Long.BYTES;
     private static final int LISTS_OF_CLAIMS_PER_LEASE = 2;
     private static final int LISTS_OF_CLAIMS_PER_LINE = 6;
+    private static final int TABS_INDEXED_PER_BATCH = 2000;
 
-    private final Map<String, HeldLease> byId = new HashMap<>();
+    private final Map<String, HeldLease> byId;
 
     /** Those that keep their room though they were replaced, and by the successor's ID the ones that it replaced. */
     private final Map<String, ReplacedLease> replaced = new HashMap<>();
@@ -55,6 +57,9 @@ public final class LiveLeases {
     /** Of the held queries that are under budgets of core-hours, and what the cell owes of those. */
     private final Map<String, Tab> tabs = new HashMap<>();
 
+    /** The rest of those that it inherited. Only a replacement reads a tab, so a new leader need not index them first. */
+    private Iterator<Tab> unindexedTabs;
+
     private Map<String, Long> owedCoreHours = Map.of();
     private final Map<String, Long> replacedBytesByTenant = new HashMap<>();
     private final Map<String, Long> endedBytesByTenant = new HashMap<>();
@@ -63,7 +68,10 @@ public final class LiveLeases {
 
     LiveLeases(Applied opening, ResourceStates states) {
         pins = new Pins(states);
-        add(opening);
+        byId = new HashMap<>(2 * opening.held().size());
+        unindexedTabs = opening.debts().changed().iterator();
+        addLeases(opening);
+        indexTabs(TABS_INDEXED_PER_BATCH);
     }
 
     public @Nullable HeldLease find(String id) {
@@ -94,6 +102,9 @@ public final class LiveLeases {
 
     /** What a replacement of that lease will pay of each budget of core-hours, if it is admitted by then. */
     public long coreHoursDueFrom(Query next, HeldLease old, Estate estate, RunTime admittedBy) {
+        if (!tabs.containsKey(old.id())) {
+            indexTabs(Integer.MAX_VALUE);
+        }
         return Tab.dueFrom(next, old.run(), tabs.get(old.id()), estate, owedCoreHours::containsKey, admittedBy);
     }
 
@@ -153,6 +164,24 @@ public final class LiveLeases {
     /** Before the batch's requests are answered. */
     public void add(Applied applied) {
         applied.debts().changed().forEach(tab -> tabs.put(tab.id(), tab));
+        indexTabs(TABS_INDEXED_PER_BATCH);
+        addLeases(applied);
+    }
+
+    /** A tab that has changed or ended since the opening is left as it is. */
+    private void indexTabs(int most) {
+        for (int indexed = 0; indexed < most && unindexedTabs.hasNext(); indexed++) {
+            Tab tab = unindexedTabs.next();
+            if (byId.containsKey(tab.id())) {
+                tabs.putIfAbsent(tab.id(), tab);
+            }
+        }
+        if (!unindexedTabs.hasNext()) {
+            unindexedTabs = Collections.emptyIterator();
+        }
+    }
+
+    private void addLeases(Applied applied) {
         owedCoreHours = applied.debts().owed();
         for (HeldLease lease : applied.held()) {
             pins.count(byId.put(lease.id(), lease), -1);
