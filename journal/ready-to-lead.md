@@ -95,6 +95,29 @@ I modelled the second with four real `Throttle`s before a queue that serves 9,00
 
 The last row has the shape of the real run. The stand-in has no throttles, and recovers in 4.5 s. Three real sites at 2,000 a second did not show it: they recovered in 3 s, with 900 such answers.
 
+## What grows with leases and tenants
+
+One cell had 12 sites, 10,000 nested tenants with weights, guarantees and budgets of core-hours, and 200,000 long leases. These are milliseconds of one thread's CPU, in virtual time with the real ledger and leader.
+Each is the range of seven takeovers in one process, after a first cold one, which is in brackets.
+
+| | before | after |
+| --- | --- | --- |
+| applying the opening | 38 to 53 (75) | 40 to 58 (80) |
+| the `Leader` constructor | 209 to 263 (325) | 138 to 181 (254) |
+| its first 0.1 s, with the first decision | 34 to 57 (64) | 35 to 55 (59) |
+| a checkpoint's snapshot, on the applying thread | 21 to 32 (60) | the same |
+| a digest | under 1 | the same |
+
+The constructor no longer indexes every tab of core-hours, which only a replacement reads, or looks through every lease for those on spare alone. Both are done in later batches and sweeps.
+**The aim of tens of milliseconds is missed:** it takes about 230. The leader copies every lease into a table of its own, since the ledger belongs to another thread, and the opening walks them all to hand them over. Only a table that both threads can read would end that.
+Asking a bit set which resources the cell owns, in place of each resource's state, gained nothing. The misses of the cache moved to the leases' claims.
+
+### A restart's replay
+
+That ledger's checkpoint is 7.3 MB. It takes 1.2 to 2.0 s of CPU to write, in the background, and 2.4 to 3.0 s to read and open. `CheckpointSchedule` allows 16 times those bytes of log between two.
+A factor of 4 would cut the longest replay to a quarter, but write such a checkpoint four times as often, on every replica and at full load. It was left as it is.
+It would not have helped [BK5](bugs/bug-BK5-a-replica-is-ready-and-elected-before.md), whose 250,000 admissions had not yet filled the first 32 MiB, and where a checkpoint would have held as many leases as the log.
+
 ## Queries that need the dead site
 
 The real successor's profile settles which of the two it was. Over 10 s its thread ran for 34% of the time, its planners for 35%, and its compilers for 80% of one core of six. So it was mostly not being sent queries.
