@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,7 +61,7 @@ public final class LiveLeases {
     /** The rest of those that it inherited. Only a replacement reads a tab, so a new leader need not index them first. */
     private Iterator<Tab> unindexedTabs;
 
-    private Map<String, Long> owedCoreHours = Map.of();
+    private final Map<String, Long> owedCoreHours = new TreeMap<>();
     private final Map<String, Long> replacedBytesByTenant = new HashMap<>();
     private final Map<String, Long> endedBytesByTenant = new HashMap<>();
     private final Set<String> firstOfALine = new HashSet<>();
@@ -106,6 +107,11 @@ public final class LiveLeases {
             indexTabs(Integer.MAX_VALUE);
         }
         return Tab.dueFrom(next, old.run(), tabs.get(old.id()), estate, owedCoreHours::containsKey, admittedBy);
+    }
+
+    /** By the budget's name. */
+    public Map<String, Long> owedCoreHours() {
+        return Collections.unmodifiableMap(owedCoreHours);
     }
 
     public Pins pins() {
@@ -182,7 +188,12 @@ public final class LiveLeases {
     }
 
     private void addLeases(Applied applied) {
-        owedCoreHours = applied.debts().owed();
+        if (applied.debts().whole()) {
+            owedCoreHours.clear();
+        }
+        applied.debts()
+                .owed()
+                .forEach((budget, owed) -> owedCoreHours.compute(budget, (same, before) -> owed == 0 ? null : owed));
         for (HeldLease lease : applied.held()) {
             pins.count(byId.put(lease.id(), lease), -1);
             pins.count(lease, 1);
