@@ -23,15 +23,15 @@ If the tenants and the owners are the same, it defines only sites, links and sha
 
 ## What each part gained
 
-These are the longest waits of another tenant's queries, in seconds of wall time. Each row is one run, with three replicas and three agents on four cores of a busy machine, with the serial collector and only the quick compiler.
+These are the longest waits of another tenant's queries, in seconds of wall time. Each row is one run unless it says otherwise, with three replicas and three agents on four cores of a busy machine, with the serial collector and only the quick compiler.
 
 | | a link, three edits | one tenant's quota, two edits | all guarantees and weights |
 | --- | --- | --- | --- |
 | before | 4.0, 3.7, 2.9 | | 6.0 and 7.5, in the tester's run |
 | drafted on another thread, estates built from the one before, and encodings remembered | 0.47, 0.61, 0.39 | | |
-| and equal tenants shared at decoding, one estate for each process, and idle guarantees no longer sorted | 0.35, 0.36, 0.24 | 0.59, 0.37 | 0.86 |
+| and equal tenants shared at decoding, one estate for each process, and idle guarantees no longer sorted | 0.35, 0.36, 0.24, and in a second run 0.61, 0.24, 0.21 | 0.59, 0.37 | 0.86 |
 
-The parts within a row were not measured one by one. **The aim is nearly met for a link, and missed for edits of tenants.**
+The parts within a row were not measured one by one. **The aim is met in half of the edits of a link, and missed for edits of tenants.**
 
 ## Wrong guesses
 

@@ -21,7 +21,7 @@ Polls carry one new field, `behind`. Older replicas skip it and send none, and b
 **Tests.** `UnappliedLogTest` holds a real replica's ledger still, after a restart and while it runs. `ApplyLagTest` has the rule.
 `RestoreTest.aReplicaThatStartsAfterAnOverrideStillWaits` waited for a replica with no leader to be ready, and now waits for it to say that it lacks only a leader.
 
-**Run again,** on four cores of a busy machine, with only the quick compiler. The longest wait was 10.6 s before, and 2.0 s after, of which 0.8 s was a full collection. The lease was kept.
+**Run again,** on four cores of a busy machine, with only the quick compiler. The longest wait was 10.6 s before, and 2.0 s after, of which 0.8 s was a full collection. A second run took 1.1 s. The lease was kept in both.
 
 **Cost.** The restarted replica was ready after 15 s, and not 5.6 s, so a rolling restart of such a cell takes longer. A replica that has had no leader since it started is not `replica_caught_up`.
 

@@ -12,6 +12,6 @@ The copies lived long enough to be collected, which took about as long again.
 
 **Tests.** `LargeEditTest` counts what the applying thread allocates during an edit of 5,000 tenants. `DraftedVersionTest` shows that an overtaken draft is checked again. `NextEstateTest` compares estates that are built from earlier ones with fresh ones.
 
-**Run again.** The waits were 0.24 to 0.36 s, on four cores of a busy machine with only the quick compiler.
+**Run again.** In six edits of two runs, the waits were 0.21 to 0.61 s, on four cores of a busy machine with only the quick compiler.
 
 **Cost.** A process keeps its last two large configurations, in both their forms.
