@@ -27,7 +27,12 @@ public final class WantTree {
         final Map<Weight, Node> byStep;
         final List<Node> children;
         /** The children that lack something: how much, and their weights, in order of the one over the other. */
-        final SumTree<Node> lacking = new SumTree<>();
+        private final SumTree<Node> lacking = new SumTree<>();
+
+        /** The children whose entries there are out of date. Changes are many, and a question reads only one path. */
+        private final List<Node> unsorted = new ArrayList<>();
+
+        private boolean isUnsorted;
 
         SumTree.@Nullable Entry<Node> entry;
         int placeAmongSiblings;
@@ -51,6 +56,32 @@ public final class WantTree {
 
         Node child(Weight next) {
             return byStep.getOrDefault(next, ABSENT);
+        }
+
+        /** Call it before any child's entry is read. */
+        SumTree<Node> lacking() {
+            while (!unsorted.isEmpty()) {
+                Node child = unsorted.remove(unsorted.size() - 1);
+                if (child.entry != null) {
+                    lacking.remove(child.entry);
+                }
+                double lacks = (double) (child.wanted - child.idle);
+                double weight = child.step.weight();
+                child.entry = lacks > 0 ? lacking.add(child, lacks / weight, lacks, weight) : null;
+                child.isUnsorted = false;
+            }
+            return lacking;
+        }
+
+        void changed(Node child) {
+            if (!child.isUnsorted) {
+                child.isUnsorted = true;
+                unsorted.add(child);
+            }
+            // Children that have been dropped would otherwise pile up.
+            if (unsorted.size() > 2 * children.size()) {
+                lacking();
+            }
         }
 
         Node adopt(Weight next) {
@@ -107,7 +138,7 @@ public final class WantTree {
         Node parent = root;
         for (Weight step : tree.weightsOf(tenant)) {
             Node node = parent.child(step);
-            part = step.weight() * level(parent.lacking, part, step.weight(), node.entry);
+            part = step.weight() * level(parent.lacking(), part, step.weight(), node.entry);
             parent = node;
         }
         return part;
@@ -128,7 +159,7 @@ public final class WantTree {
             double supply = lent + (double) (parent.ownIdle + parent.passedUp + morePassedUp(node, more));
             lent = Math.min(
                     (double) Math.max(0, node.wanted + more - node.idle),
-                    step.weight() * level(parent.lacking, supply, step.weight(), node.entry));
+                    step.weight() * level(parent.lacking(), supply, step.weight(), node.entry));
             parent = node;
         }
         lent = Math.min((double) spare, lent + (double) parent.ownIdle);
@@ -158,7 +189,7 @@ public final class WantTree {
     private static void lend(Node node, double fromAbove) {
         node.lent = Math.min((double) node.wanted, fromAbove + (double) node.idle);
         if (!node.children.isEmpty()) {
-            double level = level(node.lacking, fromAbove + (double) (node.ownIdle + node.passedUp), 0, null);
+            double level = level(node.lacking(), fromAbove + (double) (node.ownIdle + node.passedUp), 0, null);
             for (Node child : node.children) {
                 lend(child, child.entry == null ? 0 : Math.min(child.entry.first, level * child.step.weight()));
             }
@@ -255,11 +286,7 @@ public final class WantTree {
             parent.passedUp += morePassedUp(node, wanted - idle);
             node.wanted += wanted;
             node.idle += idle;
-            if (node.entry != null) {
-                parent.lacking.remove(node.entry);
-            }
-            double lacks = (double) (node.wanted - node.idle);
-            node.entry = lacks > 0 ? parent.lacking.add(node, lacks / step.weight(), lacks, step.weight()) : null;
+            parent.changed(node);
             if (node.wanted == 0 && node.idle == 0) {
                 parent.drop(node);
             }

@@ -18,6 +18,7 @@ import java.util.BitSet;
 import java.util.function.BiConsumer;
 import java.util.function.IntToLongFunction;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The owner's end of a {@link Loan}. It grants terms, and takes back what a lost borrower can no longer be using. */
@@ -32,7 +33,8 @@ final class LentLoan extends Loan {
     private static final int TENTATIVE = 3;
     private static final int NEED = 4;
     private static final int MANNER = 5;
-    private static final int COLUMNS = 6;
+    private static final int UNPOOLED = 6;
+    private static final int COLUMNS = 7;
 
     private final BiConsumer<LentLoan, ResourceState> recount;
 
@@ -123,6 +125,9 @@ final class LentLoan extends Loan {
         long tentative = count(row + TENTATIVE, tentativeUse(resource));
         long need = count(row + NEED, need(resource));
         long manner = count(row + MANNER, follows(resource) ? (isWarm(resource) ? 2 : 1) : 0);
+        if (!states.poolsOf(resource).isEmpty()) {
+            counted[row + UNPOOLED] = unpooled(resource, this::need);
+        }
         sums.lent += out;
         sums.used += use;
         sums.stranded += stranded;
@@ -234,14 +239,23 @@ final class LentLoan extends Loan {
 
     /** What the borrower may hold of a site outside its pools. */
     long unpooled(ResourceState site) {
+        Message.Gossip gossip = peer.latest();
+        // The owner asks at each of its own queries. No count follows a change of what is held, which older releases
+        // tell.
+        return gossip == null || gossip.asBorrower().held() == null
+                ? counted[site.line * COLUMNS + UNPOOLED]
+                : unpooled(site, this::booked);
+    }
+
+    private long unpooled(ResourceState site, ToLongFunction<ResourceState> booked) {
         return Math.max(
                 Overdraft.unpooled(states, site, this::outstanding),
-                Math.min(outstanding(site), Overdraft.unpooled(states, site, this::booked)));
+                Math.min(outstanding(site), Overdraft.unpooled(states, site, booked)));
     }
 
     /** The part of that for which it has asked for pools, since a query that replaces an older one comes under them. */
     long comingUnderPools(ResourceState site) {
-        return Math.max(0, unpooled(site) - Overdraft.unpooled(states, site, this::booked));
+        return Math.max(0, unpooled(site, this::booked) - Overdraft.unpooled(states, site, this::booked));
     }
 
     private long booked(ResourceState resource) {

@@ -6,7 +6,9 @@ import static dev.tollgate.admission.state.SpareDemand.SLOTS;
 
 import dev.tollgate.model.Estate;
 import dev.tollgate.model.Resource;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * In a large estate a cell wants a little spare of most resources, and to tell every cell all of that took megabytes a second.
@@ -19,18 +21,20 @@ public final class SpareNews {
     /** Of a resource's capacity. Less than a step is added to the next worse class, or is left out after the last. */
     static final double STEP = 0.002;
 
-    private SpareNews() {}
+    /** One resource's pairs end at these places of the two arrays. */
+    private record Row(int owner, int exactEnd, int roughEnd) {}
 
-    public static long[] forCell(int cell, long[] news, Estate estate) {
-        if (news.length <= 2 * MOST_TOLD_EXACTLY) {
-            return news;
-        }
-        long[] told = new long[news.length];
+    private final long[] exact;
+    private final long[] rough;
+    private final List<Row> rows = new ArrayList<>();
+
+    public SpareNews(long[] news, Estate estate) {
+        exact = news;
+        rough = new long[news.length > 2 * MOST_TOLD_EXACTLY ? news.length : 0];
         int length = 0;
-        for (int pair = 0; pair < news.length; ) {
+        for (int pair = 0; pair < rough.length; ) {
             int index = (int) news[pair] / SLOTS;
             Resource resource = estate.resource(index);
-            double step = resource.owner() == cell ? 0 : STEP * resource.capacity();
             long untold = 0;
             long inClasses = 0;
             for (; pair < news.length && news[pair] / SLOTS == index; pair += 2) {
@@ -38,15 +42,32 @@ public final class SpareNews {
                 long amount = slot == PREEMPTIBLE ? Math.min(inClasses, news[pair + 1]) : news[pair + 1];
                 if (slot < RIGID) {
                     untold += amount;
-                    amount = untold >= step ? untold : 0;
+                    amount = untold >= STEP * resource.capacity() ? untold : 0;
                     untold -= amount;
                     inClasses += amount;
                 }
                 if (amount > 0) {
-                    told[length++] = news[pair];
-                    told[length++] = amount;
+                    rough[length++] = news[pair];
+                    rough[length++] = amount;
                 }
             }
+            rows.add(new Row(resource.owner(), pair, length));
+        }
+    }
+
+    public long[] forCell(int cell) {
+        if (rows.isEmpty()) {
+            return exact;
+        }
+        long[] told = new long[exact.length];
+        int length = 0;
+        Row before = new Row(cell, 0, 0);
+        for (Row row : rows) {
+            int from = row.owner == cell ? before.exactEnd : before.roughEnd;
+            int count = (row.owner == cell ? row.exactEnd : row.roughEnd) - from;
+            System.arraycopy(row.owner == cell ? exact : rough, from, told, length, count);
+            length += count;
+            before = row;
         }
         return Arrays.copyOf(told, length);
     }

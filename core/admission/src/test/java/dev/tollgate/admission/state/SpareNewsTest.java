@@ -32,7 +32,7 @@ class SpareNewsTest {
 
     @Test
     void longNewsIsExactForTheOwnerAndWithinAStepForOthers() {
-        long[] told = SpareNews.forCell(0, news, ESTATE);
+        long[] told = new SpareNews(news, ESTATE).forCell(0);
         SpareDemand exact = hearing(news);
         SpareDemand rough = hearing(told);
 
@@ -51,7 +51,7 @@ class SpareNewsTest {
     void shortNewsIsExactForAll() {
         long[] start = Arrays.copyOf(news, 2 * SpareNews.MOST_TOLD_EXACTLY);
 
-        assertThat(SpareNews.forCell(0, start, ESTATE)).isEqualTo(start);
+        assertThat(new SpareNews(start, ESTATE).forCell(0)).isEqualTo(start);
     }
 
     private static SpareDemand hearing(long[] news) {
