@@ -1,17 +1,15 @@
 # AC11. With weights, a waiting preemptible job keeps 45% of a site idle
 
-Status: open
+Status: fixed
 
-**Found by** a model, on real processes of 0.6.0. Codes such as C1 number the tester's list of the manual's promises.
+With 55 of 100 cores reserved and a rigid preemptible job of 60 waiting, a query of 1 core got `no_capacity`. Found by a tester that was a model, on real processes.
 
-**Rank 2.** preemption.md (F16): preemptible work uses only spare, and "an urgent query is then admitted at once". tenants.md (Q25): "up to a tenth of the capacity is kept".
+**Cause.** `OwedRoom` kept room for every waiter, also one that would reserve none of it.
 
-**Steps.** Two tenants of weight 1. `urgent` holds 55 of 100 cores. A rigid preemptible job of 60 cores waits. `urgent` asks for 1 core.
+**Fix.** No cores or links are kept for preemptible work. Quotas and named resources, which it does reserve, still are.
 
-**Expected** `admit`. **Got** `no_capacity`: "The site a has 0 cores free". `/v1/capacity` shows 55 reserved and 0 held. By hand, a plain waiter kept the same 45 cores, even with `value: 0`.
+The tester also saw that a plain waiter keeps its whole need, where the manual said a tenth. There the manual was corrected: a tenth alone would stand idle and never fit a larger query.
 
-2 of 2 runs, and once by hand. Control (no weights): admitted.
+**Cost.** None.
 
-**Cause.** `OwedRoom.waits` counts every waiter, preemptible ones too. `keptFrom` keeps the waiter's whole need, and the tenth only on top of that.
-
-**Cure.** Leave out the cores and links of work on spare. For other waiters, keep to the tenth, or let the manual say "one query and a tenth".
+**Test.** `WeightsTest.noRoomIsKeptForWaitingPreemptibleWork`.

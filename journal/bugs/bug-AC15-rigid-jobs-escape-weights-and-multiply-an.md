@@ -1,18 +1,15 @@
 # AC15. Rigid jobs escape weights, and multiply an idle guarantee
 
-Status: open
+Status: fixed
 
-**Found by** a model, on real processes of 0.6.0. Codes such as C1 number the tester's list of the manual's promises.
+A tenant of weight 1 got 70 of 100 cores beside one of weight 3, by starting ten rigid jobs in turn. With 10 guaranteed cores it got all 100. Found by a tester that was a model, on real processes.
 
-**Rank 2.** tenants.md (Q24): spare is "divided among siblings by weight". deadlines.md (F9): otherwise it goes by rank. The journal says that weights and lending order the starts of rigid jobs, and it is the starts that are wrong.
+**Cause.** Running rigid work was only taken off the spare. Its tenant seemed to use nothing, and had a fresh part for each next job.
 
-**Steps.** `heavy` (weight 3) runs a preemptible query on all 100 cores. `light` (weight 1) then submits ten rigid jobs of 10 cores, one after another.
-With `guarantee`, there are no weights, and `light` has 10 guaranteed cores.
+**Fix.** The site and the leader divide the spare together with what rigid work takes, and count that work against its tenant's part and loan. Where a tenant's rigid work exceeds its part, the site divides less among the others.
 
-**Expected** about 25 cores for `light`. **Got** 70, for as long as the jobs run. With `guarantee` it gets all 100, and `heavy`, with the better rank, stands at speed 0.
+**A wrong guess.** Subtracting the work from a part of only what is still spare is simpler. But the difference then goes by rank, so a tenant that states a high value escapes again.
 
-4 of 4 runs, two with `guarantee`. Control (the jobs can slow): 25 and 21 cores.
+**Cost.** Up to seven passes for a division, while rigid work exceeds its tenant's part.
 
-**Cause.** A running rigid job calls `share.use(0)`, and is only taken off `Spare.unreserved`. So its tenant seems to use nothing, and gets a fresh part of what is left, or its whole idle guarantee again, for each next job. `SpareDemand.byTenant` leaves rigid work out in the same way.
-
-**Cure.** Divide all that is unreserved, rigid work included, and take each tenant's running rigid work off its own part and loan.
+**Tests.** `RigidPartsTest`, and `WeightsTest.rigidWorkCountsAgainstItsTenantsPartButNotAgainstItsOwnReplacement`.

@@ -1,5 +1,7 @@
 package dev.tollgate.spare;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tollgate.model.TenantTree;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The part of one resource's spare that each tenant has by right: what it is lent of idle guarantees, and its
- * {@link FairPart} of the rest.
+ * {@link FairPart} of the rest. Its running rigid work counts against that.
  *
  * <p>Any query that joins or leaves can change every tenant's part, and an agent cannot visit thousands of tenants for each.
  * So once it is told of {@link #tick}s, it divides only as often as its allowance of visits pays for. In between, a tenant
@@ -21,11 +23,17 @@ final class Division<M extends Division.Member> {
     /** A query is heard of once in so many ticks, so any number of tenants cost at most one visit for each claim. */
     private static final int MOST_TICKS_APART = 5;
 
+    private static final int MOST_CORRECTIONS = 5;
+
     /** A tenant that has queries here. */
     abstract static class Member {
         final String name;
         private long wanted;
+        private long rigid;
         private boolean wantsMore;
+        /** While a division is made: what it is lent and has by weight. */
+        private double divided;
+
         private double part;
 
         Member(String name) {
@@ -49,6 +57,13 @@ final class Division<M extends Division.Member> {
     private boolean changed;
     /** The spare that the parts are of. */
     private long divided;
+
+    /** What running rigid work takes. It is no part of the spare. */
+    private long rigid;
+    /** What the last division shared out by loans and weights: the spare, and the rigid work that the parts cover. */
+    private long supply;
+
+    private double equalPart;
 
     private boolean paced;
     private long visitsAllowed;
@@ -107,6 +122,16 @@ final class Division<M extends Division.Member> {
         }
     }
 
+    /** The member's rigid work has started to take that much, or has stopped if it is negative. */
+    void addRigid(Member member, long amount) {
+        rigid += amount;
+        member.rigid += amount;
+        changed = true;
+        if (amount > 0) {
+            setPart(member, Math.max(0, member.part - (double) amount));
+        }
+    }
+
     void tick() {
         paced = true;
         long earned = Math.max(LEAST_VISITS_A_TICK, (size() + MOST_TICKS_APART - 1) / MOST_TICKS_APART);
@@ -120,20 +145,55 @@ final class Division<M extends Division.Member> {
             visits += size();
             changed = false;
             divided = spare;
-            if (partsFollowWants()) {
-                double equalPart = equalPart();
-                wants().divide(spare, (name, lent, byWeight) -> {
-                    Member member = members.get(name);
-                    if (member != null) {
-                        setPart(member, lent + byWeight + equalPart);
-                    }
-                });
-            } else {
-                wants = null;
-                double equalPart = equalPart();
-                members.values().forEach(member -> setPart(member, equalPart));
+            supply = spare;
+            double taken = partsFollowWants() ? divideWithinSpare() : 0;
+            wants = partsFollowWants() ? wants : null;
+            double cut = taken > spare ? (double) spare / taken : 1;
+            equalPart = tree.hasWeights() ? 0 : FairPart.of(Math.max(0, spare - Math.round(taken)), members.size());
+            for (Member member : members.values()) {
+                setPart(member, cut * Math.max(0, member.divided + equalPart - (double) member.rigid));
+                member.divided = 0;
             }
         }
+    }
+
+    /**
+     * Rigid work beyond its tenant's part cannot be taken back, so the others must divide less. This closes in on how much.
+     * Returns what {@link #divide} did.
+     */
+    private double divideWithinSpare() {
+        double takenAtMost = divide(divided + rigid);
+        if (rigid == 0 || takenAtMost <= (double) divided + 1) {
+            return takenAtMost;
+        }
+        long most = supply;
+        long least = divided;
+        double taken = divide(least);
+        double takenAtLeast = taken;
+        for (int step = 0; step < MOST_CORRECTIONS && Math.abs(taken - (double) divided) > 1; step++) {
+            double between = ((double) divided - takenAtLeast) / (takenAtMost - takenAtLeast);
+            taken = divide(least + Math.round(between * (double) (most - least)));
+            if (taken > divided) {
+                most = supply;
+                takenAtMost = taken;
+            } else {
+                least = supply;
+                takenAtLeast = taken;
+            }
+        }
+        return taken;
+    }
+
+    /** Returns how much of the spare the members get, after what their rigid work has taken. */
+    private double divide(long amount) {
+        supply = amount;
+        double[] taken = {0};
+        wants().divide(amount, (name, part) -> {
+            Member member = requireNonNull(members.get(name));
+            member.divided = part;
+            taken[0] += Math.max(0, part - (double) member.rigid);
+        });
+        return taken[0];
     }
 
     /** The member's part of that much spare. Old parts of more spare would give away what has been reserved since. */
@@ -154,17 +214,12 @@ final class Division<M extends Division.Member> {
     }
 
     private double estimate(Member member) {
-        if (!partsFollowWants()) {
-            return equalPart();
+        double part = 0;
+        if (partsFollowWants()) {
+            double byWeight = tree.hasWeights() ? wants().partOf(member.name, wants().beyondLoans(supply)) : 0;
+            part = Math.min((double) member.wanted, wants().loanOf(member.name, supply) + byWeight);
         }
-        double byWeight = tree.hasWeights() ? wants().partOf(member.name, wants().beyondLoans(divided)) : 0;
-        return Math.min((double) member.wanted, wants().loanOf(member.name, divided) + byWeight) + equalPart();
-    }
-
-    private double equalPart() {
-        return tree.hasWeights()
-                ? 0
-                : FairPart.of(partsFollowWants() ? wants().beyondLoans(divided) : divided, members.size());
+        return Math.min((double) divided, Math.max(0, part + equalPart - (double) member.rigid));
     }
 
     private int size() {

@@ -106,6 +106,9 @@ public final class RigidJob<Q> {
     private void moveTo(State next) {
         if (next != state) {
             parts.forEach(part -> part.jobs.remove(this));
+            if (isRunning() || next == State.RUNNING) {
+                parts.forEach(part -> part.share.addRunningRigid(isRunning() ? -part.need : part.need));
+            }
             state = next;
             if (next != State.WAITING) {
                 parts.forEach(part -> part.jobs.add(this, part.need));

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjDoubleConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +18,6 @@ import org.jspecify.annotations.Nullable;
  * as by {@link FairPart#byWeight}.
  */
 public final class WantTree {
-    /** Hears one tenant's share of a division. */
-    interface Parts {
-        void accept(String tenant, double lent, double byWeight);
-    }
-
     private static final class Node {
         final Weight step;
         final Map<Weight, Node> byStep;
@@ -140,8 +136,8 @@ public final class WantTree {
         return Math.max(0, spare - lentToAll());
     }
 
-    /** Tells of every tenant that wants something, in linear time. If no tenant sets a weight, only loans are divided. */
-    void divide(long spare, Parts parts) {
+    /** Tells each tenant that wants something its loan, plus its part of the rest if any has a weight. It takes linear time. */
+    void divide(long spare, ObjDoubleConsumer<String> parts) {
         root.children.forEach(top -> lend(top, 0));
         divide(root, tree.hasWeights() ? (double) beyondLoans(spare) : 0, cutTo(spare, lentToAll()), parts);
     }
@@ -165,10 +161,10 @@ public final class WantTree {
         }
     }
 
-    private static void divide(Node node, double supply, double cut, Parts parts) {
+    private static void divide(Node node, double supply, double cut, ObjDoubleConsumer<String> parts) {
         if (!node.step.group()) {
             if (node.wanted > 0) {
-                parts.accept(node.step.tenant(), node.lent * cut, supply);
+                parts.accept(node.step.tenant(), node.lent * cut + supply);
             }
             return;
         }

@@ -18,6 +18,8 @@ final class TenantDemand {
 
     private final Map<String, Long> byTenant = new HashMap<>();
     private long total;
+    /** The part of the total that is rigid work. It is no longer spare, but counts against its tenants' parts. */
+    private long rigid;
 
     // Each tree is made when it is first asked, and again after an edit of the topology.
     private @Nullable WantTree weighted;
@@ -39,6 +41,11 @@ final class TenantDemand {
         }
     }
 
+    void addRigid(String tenant, long amount) {
+        rigid += amount;
+        add(tenant, amount);
+    }
+
     /** What the tenant would get of that much spare whatever its rank, beyond what it wants already. */
     long fairPartLeft(String tenant, long spare, long wantedInAllCells, TenantTree tree) {
         if (!tree.hasWeights()) {
@@ -50,10 +57,10 @@ final class TenantDemand {
             weighted = wantsIn(tree);
             ofOtherCells = 0;
         }
-        long latest = Math.max(0, wantedInAllCells - total);
+        long latest = Math.max(0, wantedInAllCells - (total - rigid));
         weighted.addWanted(OTHER_CELLS, latest - ofOtherCells);
         ofOtherCells = latest;
-        return beyondWanted(tenant, weighted.partOf(tenant, spare));
+        return beyondWanted(tenant, weighted.partOf(tenant, spare + rigid));
     }
 
     /**
@@ -67,13 +74,13 @@ final class TenantDemand {
         Tenant entry = room.estate().tenants().of(tenant);
         if (latest.isEmpty()) {
             lending = null;
-            return 0;
+            return beyondWanted(tenant, 0);
         }
         WantTree wants = followPools(latest, room.estate().tenants());
         List<String> own =
                 room == room.live() ? List.of() : entry.poolsAt(site.resource().name());
         own.forEach(pool -> takeUp(wants, room.named(pool)));
-        double lent = wants.loanOf(tenant, spare);
+        double lent = wants.loanOf(tenant, spare + rigid);
         own.forEach(pool -> takeUp(wants, room.live().named(pool)));
         return beyondWanted(tenant, lent);
     }
@@ -111,7 +118,8 @@ final class TenantDemand {
         return wants;
     }
 
+    /** Negative if it wants more. */
     private long beyondWanted(String tenant, double part) {
-        return Math.max(0, (long) part - byTenant.getOrDefault(tenant, 0L));
+        return (long) part - byTenant.getOrDefault(tenant, 0L);
     }
 }

@@ -8,9 +8,13 @@ import dev.tollgate.admission.state.ResourceStates;
 import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.admission.waiting.Statements.Statement;
 import dev.tollgate.ledger.Claims;
+import dev.tollgate.ledger.LoanRule;
 import dev.tollgate.model.Decision;
 import dev.tollgate.model.Estate;
+import dev.tollgate.model.KeptCores;
+import dev.tollgate.model.Quota;
 import dev.tollgate.model.Reasons;
+import dev.tollgate.model.Resource;
 import dev.tollgate.spare.FairPart;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -72,15 +76,34 @@ final class OwedRoom {
         if (line.tree().hasWeights() && !refusal.reason().equals(Reasons.UNREACHABLE)) {
             Claims needed = Claims.NONE;
             for (Decision.Blocker blocker : refusal.blockedBy()) {
-                // Guaranteed cores are no part of what is shared.
                 ResourceState blocked = states.named(blocker.resource());
-                ResourceState state =
-                        states.poolsOf(blocked).stream().findFirst().orElse(blocked);
-                needed = state.resource().isBudget() ? needed : needed.max(Claims.of(state.index, blocker.needed()));
+                // Work on spare reserves no cores or links, so room that is kept from others would not be its own.
+                if (!blocked.resource().isBudget() && !(attempt.preemptible && hasSpare(blocked))) {
+                    needed = needed.max(Claims.of(sharedPartOf(blocked), blocker.needed()));
+                }
             }
             needs.put(attempt, needed);
             addWants(attempt.query.tenant(), needed, 1);
         }
+    }
+
+    private static boolean hasSpare(ResourceState state) {
+        return state.rule == LoanRule.SITE_OR_LINK && state.resource().kind() != Resource.Kind.NAMED;
+    }
+
+    /** Guaranteed cores are no part of what is shared, neither at their site nor in an ancestor's quota. */
+    private int sharedPartOf(ResourceState state) {
+        String name = state.resource().name();
+        if (Quota.of(name) == Quota.CORES) {
+            int rest = states.estate().resourceIndex(KeptCores.restOf(name.substring(name.indexOf(':') + 1)));
+            return rest != Estate.NONE
+                            && states.estate().isOpen(rest)
+                            && !states.estate().isLifted(rest)
+                    ? rest
+                    : state.index;
+        }
+        List<ResourceState> pools = states.poolsOf(state);
+        return pools.isEmpty() ? state.index : pools.get(0).index;
     }
 
     void leaves(Attempt attempt) {
