@@ -111,9 +111,7 @@ final class QueryManager {
         if (retired != null && accounts.estate().has(Capability.PAID_PROMISES)) {
             LevelFiveTabs.Stored tabs = retired.stored();
             retired = null;
-            if (tabs != null) {
-                coreHours.inherit(tabs);
-            }
+            coreHours.inherit(tabs);
             replaced.tellAll(keptRoom);
         }
     }
@@ -314,7 +312,8 @@ final class QueryManager {
                 admit.decision(),
                 paid == 0 ? null : Double.valueOf(paid / 1e6),
                 admit.shrinks(),
-                old == null ? null : closedByName(claims)));
+                old == null ? null : closedByName(claims),
+                admit.waitedS()));
         coreHours.granted(held.id);
         leaseManager.changed(held);
         return held;

@@ -5,25 +5,31 @@ import static java.util.Objects.requireNonNullElse;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A tenant's place in a {@link TenantTree}. */
 public final class Tenant {
     /** Stands for a tenant that is not listed, where the topology has no {@link TenantLimit#OTHERS}. */
-    static final Tenant UNLISTED = new Tenant(TenantLimit.NONE, null);
+    static final Tenant UNLISTED = new Tenant(TenantLimit.NONE, null, Estate.NONE);
+
+    /** Counted from 0 in its tree. */
+    final int number;
 
     private final TenantLimit rules;
     private final @Nullable Tenant parent;
     private final List<TenantLimit> levels;
+    private final boolean hasGuarantees;
     private final List<Tenant> children = new ArrayList<>();
 
-    Tenant(TenantLimit own, @Nullable Tenant parent) {
+    Tenant(TenantLimit own, @Nullable Tenant parent, int number) {
+        this.number = number;
+        hasGuarantees = !own.guaranteedCores().isEmpty() || (parent != null && parent.hasGuarantees);
         this.parent = parent;
-        rules = parent == null ? own : inherit(own, parent.rules);
-        levels = parent == null
-                ? List.of(own)
-                : Stream.concat(Stream.of(own), parent.levels.stream()).toList();
+        rules = parent == null || !passesAnyDown(parent.rules) ? own : inherit(own, parent.rules);
+        List<TenantLimit> upwards = new ArrayList<>(TenantTree.MAX_LEVELS);
+        upwards.add(own);
+        upwards.addAll(parent == null ? List.of() : parent.levels);
+        levels = List.copyOf(upwards);
     }
 
     void adopt(Tenant child) {
@@ -54,7 +60,7 @@ public final class Tenant {
 
     /** Whether any of its levels has guaranteed cores. */
     public boolean hasGuarantees() {
-        return !rules.guaranteedCores().isEmpty() || (parent != null && parent.hasGuarantees());
+        return hasGuarantees;
     }
 
     /** The names of the guaranteed pools that it may use at the site, in the order in which it uses them: its own first. */
@@ -89,6 +95,17 @@ public final class Tenant {
     /** Tenants at the top level are siblings too. Both must be of one tree. */
     public boolean isSiblingOf(Tenant other) {
         return this != other && parent == other.parent;
+    }
+
+    /** Most parents have only quotas, and a copy of each child's entry would double the size of a large tree. */
+    private static boolean passesAnyDown(TenantLimit above) {
+        return above.maxValue() != null
+                || above.maxLeaseS() != null
+                || above.maxQueryUsd() != null
+                || above.maxRunS() != null
+                || above.defaultMaxWaitS() != null
+                || above.defaultDeadline() != null
+                || Boolean.TRUE.equals(above.preemptible());
     }
 
     private static TenantLimit inherit(TenantLimit own, TenantLimit above) {

@@ -7,6 +7,7 @@ import dev.tollgate.formats.Json;
 import dev.tollgate.formats.JsonWriter;
 import dev.tollgate.ledger.usage.Usage;
 import dev.tollgate.model.Chronology;
+import dev.tollgate.model.Estate;
 import dev.tollgate.model.Event;
 import dev.tollgate.model.Recipient;
 import dev.tollgate.replica.HeapShare;
@@ -89,6 +90,11 @@ final class ReplicaHandler {
         if (share != null) {
             share.reported(otherReplica, bytes);
         }
+    }
+
+    @Nullable
+    Estate estate() {
+        return replica.estate();
     }
 
     void stopReading() {
