@@ -4,5 +4,6 @@ package dev.tollgate.ledger;
 public interface DecisionCodec {
     byte[] pack(Decided admitted);
 
+    /** Any thread may call it. */
     Decided unpack(byte[] packed);
 }

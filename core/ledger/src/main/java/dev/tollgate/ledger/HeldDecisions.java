@@ -2,10 +2,13 @@ package dev.tollgate.ledger;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tollgate.model.Decision;
 import dev.tollgate.model.Holder;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +63,18 @@ final class HeldDecisions {
     Decided of(Leases.Held held) {
         recall(held);
         return held.decided != null ? held.decided : requireNonNull(codec).unpack(requireNonNull(held.packed));
+    }
+
+    /** It holds nothing that changes, so any thread may call it, and at any time. */
+    Supplier<Placement> placementOf(Leases.Held held) {
+        recall(held);
+        Decided whole = held.decided;
+        byte[] packed = held.packed;
+        DecisionCodec unpacker = codec;
+        return () -> {
+            Decided decided = whole != null ? whole : requireNonNull(unpacker).unpack(requireNonNull(packed));
+            return ((Decision.Admission) decided.decision()).placement();
+        };
     }
 
     /** The query's {@link Holder} label. */

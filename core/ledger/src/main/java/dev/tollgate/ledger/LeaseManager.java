@@ -265,7 +265,7 @@ final class LeaseManager {
         return new Outcome.GroupRenewed(
                 leases.remainingS(group.deadlineMs),
                 group.gone(),
-                listed.map(held -> (Decision.Admission) decided(held).decision())
+                listed.map(held -> new Outcome.Member(held.id, decisions.placementOf(held)))
                         .toList(),
                 listsAll);
     }

@@ -1,10 +1,11 @@
 package dev.tollgate.ledger;
 
-import dev.tollgate.model.Decision;
 import dev.tollgate.model.Lease;
+import dev.tollgate.model.Placement;
 import dev.tollgate.model.Query;
 import dev.tollgate.model.QueryRecord;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What applying one entry gave. */
@@ -40,6 +41,26 @@ public sealed interface Outcome {
      * @param gone the IDs that were added and not dropped, but are no members
      * @param members all of them if {@code listsAll}, and otherwise those that the round adds, even if it is a repeat
      */
-    record GroupRenewed(double remainingS, List<String> gone, List<Decision.Admission> members, boolean listsAll)
+    record GroupRenewed(double remainingS, List<String> gone, List<Member> members, boolean listsAll)
             implements Outcome {}
+
+    /**
+     * A lease in a group. Its placement is unpacked only on demand, since a large cell would stand still for a second to unpack
+     * them all.
+     *
+     * @param placement any thread may call it
+     */
+    record Member(String id, Supplier<Placement> placement) {
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Member that
+                    && id.equals(that.id)
+                    && placement.get().equals(that.placement.get());
+        }
+
+        @Override
+        public int hashCode() {
+            return id.hashCode();
+        }
+    }
 }

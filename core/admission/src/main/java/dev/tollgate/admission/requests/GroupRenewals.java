@@ -62,6 +62,7 @@ public final class GroupRenewals {
 
     public void register(Parts parts) {
         parts.serve(Request.RenewGroup.class, this::renew);
+        parts.at(Parts.Moment.SWEEP, suspects::sweep);
         parts.at(Parts.Moment.SWEEP, this::wake);
         parts.at(Parts.Moment.SWEEP, this::forgetIdleGroups);
         parts.at(Parts.Moment.RESIGNATION, this::resign);

@@ -8,7 +8,6 @@ import dev.tollgate.admission.state.Timeline;
 import dev.tollgate.ledger.Outcome;
 import dev.tollgate.ledger.Snapshot.HeldLease;
 import dev.tollgate.ledger.Terms;
-import dev.tollgate.model.Decision;
 import dev.tollgate.model.GroupRound;
 import dev.tollgate.model.Placement;
 import java.util.BitSet;
@@ -24,10 +23,16 @@ import java.util.function.Supplier;
  * The members of each group that a round's answer may have to name: those that rest on a term which is running short, or
  * need a site or link that is down. In a large estate something is always down, and a look at every member in every round would cost
  * as much as there are leases. So a group is looked through only when more is wrong than before, and otherwise only what it adds.
+ *
+ * <p>What a member needs is in its placement, which is slow to unpack. A look through all of them would hold up a large cell for
+ * seconds, just when a site is lost. So it is spread over sweeps. Short terms bound a promise, and are always found at once.
  */
 final class Suspects {
     /** A term with this much left covers any member, with room for the holder's clock. */
     static final long LONG_ENOUGH = (GroupRound.LONGEST_LEASE_S + 1) * Timeline.SECOND;
+
+    /** They take about a twentieth of a sweep. */
+    static final int LOOKS_IN_A_SWEEP = 1000;
 
     private record Struck(Placement placement, List<String> down) {}
 
@@ -35,6 +40,10 @@ final class Suspects {
     final class OfGroup {
         private final Set<String> onShortTerms = new LinkedHashSet<>();
         private final Map<String, Struck> struck = new LinkedHashMap<>();
+        /** Those that may need something that is down, and have yet to be looked at. */
+        private final Map<String, Outcome.Member> unseen = new LinkedHashMap<>();
+
+        private boolean isOutdated;
         private BitSet ownersSeen = shortOwners;
         private DownResources downSeen = down;
 
@@ -50,7 +59,8 @@ final class Suspects {
         }
 
         private void remove(List<String> ids) {
-            if (!onShortTerms.isEmpty() || !struck.isEmpty()) {
+            if (!onShortTerms.isEmpty() || !struck.isEmpty() || !unseen.isEmpty()) {
+                ids.forEach(unseen::remove);
                 ids.forEach(onShortTerms::remove);
                 ids.forEach(struck::remove);
             }
@@ -68,13 +78,54 @@ final class Suspects {
             }
         }
 
-        private void consider(Decision.Admission member) {
+        /** Those that were known to be struck stay so meanwhile, or their holders would hear of a recovery. */
+        private void takeAll(List<Outcome.Member> members) {
+            takeUpRecoveries();
+            Map<String, Struck> before = new HashMap<>(struck);
+            isOutdated = false;
+            onShortTerms.clear();
+            struck.clear();
+            unseen.clear();
+            for (Outcome.Member member : members) {
+                checkTerms(member);
+                Struck known = before.get(member.id());
+                if (known != null) {
+                    struck.put(member.id(), known);
+                } else if (!down.isEmpty()) {
+                    unseen.put(member.id(), member);
+                }
+            }
+        }
+
+        private void takeAdded(Outcome.Member member) {
+            checkTerms(member);
+            look(member);
+        }
+
+        private void checkTerms(Outcome.Member member) {
             if (!shortOwners.isEmpty() && restsOnAShortTerm(member.id())) {
                 onShortTerms.add(member.id());
             }
-            List<String> needed = down.in(member.placement());
+        }
+
+        private void lookAtSome() {
+            if (!unseen.isEmpty()) {
+                takeUpRecoveries();
+            }
+            for (var members = unseen.values().iterator(); looksLeft > 0 && members.hasNext(); looksLeft--) {
+                look(members.next());
+                members.remove();
+            }
+        }
+
+        private void look(Outcome.Member member) {
+            if (down.isEmpty()) {
+                return;
+            }
+            Placement placement = member.placement().get();
+            List<String> needed = down.in(placement);
             if (!needed.isEmpty()) {
-                struck.put(member.id(), new Struck(member.placement(), needed));
+                struck.put(member.id(), new Struck(placement, needed));
             }
         }
     }
@@ -83,7 +134,8 @@ final class Suspects {
     private final ResourceStates states;
     private final CellLoans loans;
     private final Supplier<DownResources> downNow;
-    private final Map<String, OfGroup> byGroup = new HashMap<>();
+    private final Map<String, OfGroup> byGroup = new LinkedHashMap<>();
+    private int looksLeft = LOOKS_IN_A_SWEEP;
 
     // What was wrong at the last look, and whose terms each resource needed.
     private BitSet shortOwners = new BitSet();
@@ -100,7 +152,8 @@ final class Suspects {
     /** Whether {@link #of} needs an outcome that lists all the group's members. */
     boolean mustSeeAllOf(String group) {
         review();
-        return isAnythingWrong() && !byGroup.containsKey(group);
+        OfGroup known = byGroup.get(group);
+        return isAnythingWrong() && (known == null || known.isOutdated);
     }
 
     /** It must be given each of the group's outcomes, in order, unless it must see all members and that lists only some. */
@@ -110,13 +163,27 @@ final class Suspects {
         if (!isAnythingWrong()) {
             return new OfGroup();
         }
-        OfGroup suspects = known == null || renewed.listsAll() ? new OfGroup() : known;
+        OfGroup suspects = known == null ? new OfGroup() : known;
         suspects.remove(round.drop());
         suspects.remove(renewed.gone());
-        suspects.takeUpRecoveries();
-        renewed.members().forEach(suspects::consider);
+        if (renewed.listsAll()) {
+            suspects.takeAll(renewed.members());
+        } else {
+            suspects.takeUpRecoveries();
+            renewed.members().forEach(suspects::takeAdded);
+        }
+        suspects.lookAtSome();
         byGroup.put(group, suspects);
         return suspects;
+    }
+
+    /** Those that were renewed longest ago are first, since their next rounds are. */
+    void sweep() {
+        if (!byGroup.isEmpty()) {
+            review();
+            byGroup.values().forEach(OfGroup::lookAtSome);
+        }
+        looksLeft = LOOKS_IN_A_SWEEP;
     }
 
     void forget(String group) {
@@ -151,7 +218,7 @@ final class Suspects {
         Terms terms = states.ledger().loans().terms();
         List<Object> needed = List.of(terms.heirs(), terms.cosigners(), terms.signers(), terms.kept());
         if (isWorse || !needed.equals(termOwners)) {
-            byGroup.clear();
+            byGroup.values().forEach(group -> group.isOutdated = true);
         }
         shortOwners = owners;
         down = downNow.get();

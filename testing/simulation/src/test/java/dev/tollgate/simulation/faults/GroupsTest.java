@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -157,6 +158,20 @@ class GroupsTest {
         regions.stage.runFor(3);
         assertThat(next(NONE, NONE).down()).isEmpty();
         assertThat(listings).containsExactly(true, false, false, false);
+    }
+
+    @Test
+    void aLargeGroupIsLookedThroughOverSeveralSweepsAndNobodyHearsOfAFalseRecovery() {
+        List<String> members = IntStream.range(0, 1200)
+                .mapToObj(
+                        number -> regions.admit(regions.pinned(AP, "ap3", 0.01).withLeaseS(60)))
+                .toList();
+        next(members, NONE);
+
+        assertThat(downOnceSiteIs("ap3", true)).isNotEmpty().hasSizeLessThan(members.size());
+        regions.stage.runFor(0.3);
+        assertThat(next(NONE, NONE).down()).containsOnlyKeys(members);
+        assertThat(downOnceSiteIs("eu3", true)).containsOnlyKeys(members);
     }
 
     @Test

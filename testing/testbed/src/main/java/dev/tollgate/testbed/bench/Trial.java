@@ -1,16 +1,16 @@
 package dev.tollgate.testbed.bench;
 
-import dev.tollgate.audit.Outage;
-import java.util.function.Supplier;
-import java.util.List;
 import dev.tollgate.analysis.workload.Estates;
 import dev.tollgate.analysis.workload.Mix;
 import dev.tollgate.analysis.workload.Workload;
+import dev.tollgate.audit.Outage;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.model.Topology;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of one measurement. A {@link Row} fills them in, and the command line may then change them. */

@@ -1,7 +1,7 @@
 package dev.tollgate.testbed.commands;
 
-import dev.tollgate.console.OutageList;
 import dev.tollgate.console.ClientCommand;
+import dev.tollgate.console.OutageList;
 import dev.tollgate.deploy.ClusterFile;
 import dev.tollgate.formats.Documents;
 import dev.tollgate.testbed.bench.Bench;
