@@ -3,11 +3,14 @@ package dev.tollgate.testbed.bench;
 import dev.tollgate.analysis.workload.Estates;
 import dev.tollgate.analysis.workload.Mix;
 import dev.tollgate.analysis.workload.Workload;
+import dev.tollgate.audit.Outage;
 import dev.tollgate.client.ClientOptions;
 import dev.tollgate.model.Topology;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The settings of one measurement. A {@link Row} fills them in, and the command line may then change them. */
@@ -57,6 +60,8 @@ public final class Trial {
     public long seed = ThreadLocalRandom.current().nextLong(1000, 1_000_000_000);
     public Share share = Share.ALL;
     public @Nullable Instant startAt;
+    /** Is asked once the traffic has ended. Without any, the audit cannot test the fourth promise. */
+    public Supplier<List<Outage>> outages = List::of;
 
     Trial(Row row) {
         this.row = row;
