@@ -20,6 +20,8 @@ final class TenantDemand {
 
     private final Map<String, Long> byTenant = new HashMap<>();
     private long total;
+    /** The part of the total that is rigid work. It is no longer spare, but counts against its tenants' parts. */
+    private long rigid;
 
     /** Most resources are seldom asked about. Their trees are dropped once keeping them has cost as much as making them anew. */
     private long changesUnasked;
@@ -48,6 +50,11 @@ final class TenantDemand {
         }
     }
 
+    void addRigid(String tenant, long amount) {
+        rigid += amount;
+        add(tenant, amount);
+    }
+
     /** What the tenant would get of that much spare whatever its rank, beyond what it wants already. */
     long fairPartLeft(String tenant, long spare, long wantedInAllCells, TenantTree tree) {
         changesUnasked = 0;
@@ -60,10 +67,10 @@ final class TenantDemand {
             weighted = wantsIn(tree);
             ofOtherCells = 0;
         }
-        long latest = Math.max(0, wantedInAllCells - total);
+        long latest = Math.max(0, wantedInAllCells - (total - rigid));
         weighted.addWanted(OTHER_CELLS, latest - ofOtherCells);
         ofOtherCells = latest;
-        return beyondWanted(tenant, weighted.partOf(tenant, spare));
+        return beyondWanted(tenant, weighted.partOf(tenant, spare + rigid));
     }
 
     /**
@@ -77,13 +84,13 @@ final class TenantDemand {
         Tenant entry = room.estate().tenants().of(tenant);
         if (latest.isEmpty()) {
             lending = null;
-            return 0;
+            return beyondWanted(tenant, 0);
         }
         WantTree wants = followPools(latest, room.estate().tenants());
         List<String> own =
                 room == room.live() ? List.of() : entry.poolsAt(site.resource().name());
         own.forEach(pool -> takeUp(wants, room.named(pool)));
-        double lent = wants.loanOf(tenant, spare);
+        double lent = wants.loanOf(tenant, spare + rigid);
         own.forEach(pool -> takeUp(wants, room.live().named(pool)));
         return beyondWanted(tenant, lent);
     }
@@ -121,7 +128,8 @@ final class TenantDemand {
         return wants;
     }
 
+    /** Negative if it wants more. */
     private long beyondWanted(String tenant, double part) {
-        return Math.max(0, (long) part - byTenant.getOrDefault(tenant, 0L));
+        return (long) part - byTenant.getOrDefault(tenant, 0L);
     }
 }
