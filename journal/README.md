@@ -75,6 +75,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Outliving a region](lost-region.md)
 - [Failover and cold starts](failover.md)
 - [A follower that is ready to lead](ready-to-lead.md)
+- [A leader's loss at 70% of the peak](a-leaders-loss.md)
 - [Editing a topology of 18,000 tenants](large-edits.md)
 - [Replicas that are slow or nearly full, but not dead](sick-nodes.md)
 - [A leader on a starved machine](starved-leaders.md)

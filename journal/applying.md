@@ -98,6 +98,17 @@ On the real machines that option alone had saved leaders only about a tenth of t
 A threshold of 0 would promote every request that is under way, which this benchmark lacks. The parallel collector's full pause took 260 ms for 300 MB, so a large cell's would cost an election.
 Shenandoah all but ends the pauses, and may suit a replica with spare cores and heap. Some builds of Java lack it, and it was not tried on a cluster.
 
+**With the mix, most of a leader's collector was refinement.** G1 leaves only a tenth of a pause for the cards that were written meanwhile, and scans the rest as they come, the same ones over and over.
+At 300 sites and 40,000 mixed queries a second, every third cell had each of these options, in one run. The figures are means of eight leaders.
+
+| | collector's CPU, ms a second | paused, ms a second | median pause, ms |
+| --- | --- | --- | --- |
+| as it was | 592 | 76 | 62 |
+| `G1RSetUpdatingPauseTimePercent=100`, and a target of 60 ms | 276 | 77 | 77 |
+| Parallel, with 1 GB young | 204 | 67 | 91 |
+
+The first option was kept, with the old target. On three cells it took the leaders' collectors from 698 to 335 ms a second, though that build had other changes too.
+
 ## The fifth more of written bytes
 
 [The lean leader](lean-leader.md) took `written_bytes_each` from about 4,200 to 5,000, of which about 500 are data. Ratis fills its log with zeros 1 MB at a time, which makes this kernel cache it in pieces of 1 MB.

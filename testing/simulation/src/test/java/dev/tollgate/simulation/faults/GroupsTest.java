@@ -1,5 +1,6 @@
 package dev.tollgate.simulation.faults;
 
+import dev.tollgate.testing.KnownBug;
 import static dev.tollgate.simulation.faults.Regions.AP;
 import static dev.tollgate.simulation.faults.Regions.EU;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -162,16 +163,29 @@ class GroupsTest {
 
     @Test
     void aLargeGroupIsLookedThroughOverSeveralSweepsAndNobodyHearsOfAFalseRecovery() {
-        List<String> members = IntStream.range(0, 1200)
-                .mapToObj(
-                        number -> regions.admit(regions.pinned(AP, "ap3", 0.01).withLeaseS(60)))
-                .toList();
-        next(members, NONE);
+        List<String> members = largeGroup();
 
         assertThat(downOnceSiteIs("ap3", true)).isNotEmpty().hasSizeLessThan(members.size());
         regions.stage.runFor(0.3);
         assertThat(next(NONE, NONE).down()).containsOnlyKeys(members);
         assertThat(downOnceSiteIs("eu3", true)).containsOnlyKeys(members);
+    }
+
+    @Test
+    @KnownBug("NEW5270")
+    void everyMemberOfALargeGroupHearsAtOnce() {
+        List<String> members = largeGroup();
+
+        assertThat(downOnceSiteIs("ap3", true).size()).isEqualTo(members.size());
+    }
+
+    private List<String> largeGroup() {
+        List<String> members = IntStream.range(0, 1200)
+                .mapToObj(
+                        number -> regions.admit(regions.pinned(AP, "ap3", 0.01).withLeaseS(60)))
+                .toList();
+        next(members, NONE);
+        return members;
     }
 
     @Test
