@@ -8,7 +8,7 @@ So one weight anywhere switches the estate to sharing by weight alone. That has 
 
 ## Spare
 
-A site divides its spare by weighted max-min fairness, level by level (`FairPart.byWeight`). What a tenant cannot use, since it is slower elsewhere, still goes by rank.
+A site divides its spare by weighted max-min fairness, level by level (`WantTree`, which [keeps running sums](running-shares.md)). What a tenant cannot use, since it is slower elsewhere, still goes by rank.
 A relay grants bytes one at a time, so it uses start-time fair queueing (`WeightedTurns`). The weights travel with each read's route, since only the last relay has a token with which to read the topology.
 
 ## The line

@@ -10,4 +10,6 @@ An agent dropped up to 75,826 notes, and 9,212 queries were billed for under 90%
 
 **Cost.** More memory while a cell is away.
 
+**The script that found it** could not reach a verdict on four cores: holders had 130,000 of the 400,000 core-seconds that it needs. That was the product's slowness in [repeating claims](../running-shares.md#repeating-claims). It now passes there, with no query short and no note dropped.
+
 **Test.** `NotesTest.noGrantIsLostWhileManyQueriesWaitForACell`.

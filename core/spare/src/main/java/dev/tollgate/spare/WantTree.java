@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Guaranteed cores that nobody has reserved are lent first to their own tenant's queries, then to its siblings', and then
  * to those under each further ancestor. What none of them wants is spare like any other. Loans and spare are both divided
- * as by {@link FairPart#byWeight}.
+ * by weighted max-min fairness at each level: what a tenant does not want of its part goes to its siblings first.
  */
 public final class WantTree {
     private static final class Node {

@@ -39,7 +39,7 @@ final class IdleGuarantees {
             for (String claimant : claimantsUnder.getOrDefault(deepest.getKey().name(), List.of())) {
                 unmet.put(claimant, wants.getOrDefault(claimant, 0.0) - lent.getOrDefault(claimant, 0.0));
             }
-            Map<String, Double> parts = FairPart.byWeight(deepest.getValue(), unmet, tree);
+            Map<String, Double> parts = PlainWeights.byWeight(deepest.getValue(), unmet, tree);
             parts.forEach((claimant, part) -> lent.merge(claimant, part, Double::sum));
             Tenant parent = deepest.getKey().parent();
             if (parent != null) {

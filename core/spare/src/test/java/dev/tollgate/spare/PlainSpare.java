@@ -49,7 +49,7 @@ final class PlainSpare {
         Map<String, Double> lent = IdleGuarantees.lend(idle, wants, spare, tree);
         lent.forEach((name, amount) -> wants.merge(name, -amount, Double::sum));
         long rest = Math.max(0, spare - Math.round(IdleGuarantees.sum(lent)));
-        Map<String, Double> parts = FairPart.byWeight((double) rest, wants, tree);
+        Map<String, Double> parts = PlainWeights.byWeight((double) rest, wants, tree);
         parts.replaceAll((name, byWeight) ->
                 lent.getOrDefault(name, 0.0) + (tree.hasWeights() ? byWeight : FairPart.of(rest, wants.size())));
         return parts;

@@ -40,7 +40,7 @@ class WantTreeTest {
                 assertThat(weighted.partOf(asker, spare))
                         .as("part, seed %d, step %d", seed, step)
                         .isCloseTo(
-                                FairPart.byWeight((double) spare, greedy, tenants.tree())
+                                PlainWeights.byWeight((double) spare, greedy, tenants.tree())
                                         .get(asker),
                                 within(1e-3));
                 assertThat(lending.loanOf(asker, spare))
