@@ -144,6 +144,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Power loss and partitions on separate machines](power-loss.md)
 - [Five replicas and lapsing loans on 97 machines](real-machines.md)
 - [300 sites, 24 cells and 10,000 tenants on real machines](three-hundred-sites.md)
+- [The mix on real processes](the-mix-on-real-processes.md)
 - [Where the time goes at 300 sites](where-the-time-goes.md)
 - [The last checks of 0.6.0](last-checks.md)
 

@@ -66,7 +66,7 @@ only a floor or a leader's report leads to one, and neither exists below level 3
 | --- | --- |
 | The node that passes the ending on tells the sites. | The message can be lost, a replacement's answer does not have the old placement, and sites would have to remember ended IDs. |
 | A record is good for only 3 s. | Every election would then put all of a cell's queries on their floors. |
-| Read the lease every 1.75 s, but only while the query has spare. | Chosen. It costs the query's cell a logged read each time, which we did not measure. Queries at floor 1, and those that get no spare, cost no more than before. |
+| Read the lease every 1.75 s, but only while the query has spare. | Chosen. It cost the query's cell a logged read each time, so most are now [checked together](the-mix-on-real-processes.md). Queries at floor 1, and those that get no spare, cost no more than before. |
 
 A resume needed nothing: sites keep one share for each ID, whichever nodes claim it.
 
