@@ -8,7 +8,7 @@ Past a tenant's first 1,000 values of a label in a cell, every later one shares 
 
 **Where it was admitted.** `journal/chargeback.md`, `docs/reports.md`
 
-**The code.** Code read. `core/ledger/src/main/java/dev/tollgate/ledger/usage/Accounts.java:15,61`.
+**The code.** Code read. `core/ledger/src/main/java/dev/tollgate/ledger/usage/Sheet.java`.
 
 **It takes** plain use.
 

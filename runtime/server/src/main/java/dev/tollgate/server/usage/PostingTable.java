@@ -17,6 +17,9 @@ final class PostingTable {
     private static final int GROUP_BLOCKS = 16;
     private static final byte[] ANY = {};
 
+    /** It follows every tenant's name. */
+    private static final byte[] END = {-1};
+
     private final Tables.Table table;
     private final Duration keptForReports;
 
@@ -41,36 +44,64 @@ final class PostingTable {
 
     /** The blocks after {@code after}, up to {@code last}. */
     Chunks between(long after, long last) {
-        long firstGroup = groupOf(after + 1);
-        int groups = last > after ? (int) (groupOf(last) - firstGroup + 1) : 0;
+        List<Group> groups = new ArrayList<>();
+        for (long group = groupOf(after + 1); last > after && group <= groupOf(last); group++) {
+            groups.add(new Group(group));
+        }
         return new Chunks() {
             @Override
             public @Nullable String tenantAfter(@Nullable String tenant) {
-                String next = null;
-                for (long group = firstGroup; group < firstGroup + groups; group++) {
-                    byte[] key = table.ceilingKey(Tables.key(ANY, group), Tables.key(prefix(group, tenant), -1));
-                    next = Names.first(next, key == null ? null : Names.text(key, Long.BYTES));
-                }
-                return next;
+                byte[] after = Tables.key(Names.of(tenant), -1);
+                return groups.stream()
+                        .map(group -> group.ceiling(after))
+                        .filter(key -> !Arrays.equals(key, END))
+                        .min(Arrays::compareUnsigned)
+                        .map(key -> Names.text(key, 0))
+                        .orElse(null);
             }
 
             @Override
             public int parts() {
-                return groups;
+                return groups.size();
             }
 
             @Override
             public List<Chunk> read(String tenant, int part) {
                 List<Chunk> chunks = new ArrayList<>();
-                byte[] prefix = prefix(firstGroup + part, tenant);
-                table.scan(
-                        prefix,
-                        Tables.key(prefix, after + 1),
-                        (key, chunk) ->
-                                Tables.lastNumber(key) <= last && chunks.add(new Chunk(Tables.lastNumber(key), chunk)));
+                Group group = groups.get(part);
+                byte[] name = Names.of(tenant);
+                if (Arrays.mismatch(name, group.ceiling(name)) == name.length) {
+                    byte[] prefix = Names.join(group.prefix, name);
+                    table.scan(
+                            prefix,
+                            Tables.key(prefix, after + 1),
+                            (key, chunk) -> Tables.lastNumber(key) <= last
+                                    && chunks.add(new Chunk(Tables.lastNumber(key), chunk)));
+                }
                 return chunks;
             }
         };
+    }
+
+    /** A rare tenant is in few groups. So each remembers its last seek, which spares it those for the tenants that it lacks. */
+    private final class Group {
+        final byte[] prefix;
+        private byte[] sought = END;
+        private byte[] found = END;
+
+        Group(long number) {
+            prefix = Tables.key(ANY, number);
+        }
+
+        /** Both keys are without the prefix. */
+        byte[] ceiling(byte[] key) {
+            if (Arrays.compareUnsigned(key, sought) < 0 || Arrays.compareUnsigned(key, found) > 0) {
+                byte[] whole = table.ceilingKey(prefix, Names.join(prefix, key));
+                sought = key;
+                found = whole == null ? END : Arrays.copyOfRange(whole, prefix.length, whole.length);
+            }
+            return found;
+        }
     }
 
     /** A report comes back for each page, and until its postings have been made again. */
