@@ -1,6 +1,5 @@
 package dev.tollgate.simulation.faults;
 
-import dev.tollgate.testing.KnownBug;
 import static dev.tollgate.simulation.faults.Regions.AP;
 import static dev.tollgate.simulation.faults.Regions.EU;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,6 +20,7 @@ import dev.tollgate.simulation.invariants.LeasesHonoured;
 import dev.tollgate.simulation.invariants.LoansCoverPromises;
 import dev.tollgate.simulation.invariants.ReadsAreFresh;
 import dev.tollgate.simulation.invariants.Violation;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
