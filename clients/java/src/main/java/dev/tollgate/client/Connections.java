@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One client's connections to one node. Each carries one request at a time, and outlives a request that is late. */
 final class Connections {
@@ -23,6 +24,9 @@ final class Connections {
 
     /** No pace may hold every connection. */
     private static final int MOST_FOR_A_PACE = Dials.MOST_CONNECTIONS / 2;
+
+    /** Past {@link #MOST_FOR_A_PACE}, only a user that {@link User#goesFirst} gets one. */
+    private static final int MOST_FOR_RENEWALS = Dials.MOST_CONNECTIONS * 3 / 4;
 
     /** One slow flight among a few is no reason to wait. */
     private static final int FEWEST_FREE = 4;
@@ -38,6 +42,14 @@ final class Connections {
         Future<?> use(Connection connection);
 
         void refuse(String why);
+
+        /**
+         * Renewals for a lost cell keep their connections for seconds, and would cost the leases of a sound one. So a lane of
+         * renewals that holds no connection passes those that do.
+         */
+        default boolean goesFirst() {
+            return false;
+        }
     }
 
     private final URI node;
@@ -123,9 +135,13 @@ final class Connections {
         int unserved = 0;
         for (Call.Pace pace : Call.PACES) {
             Deque<User> users = waiting.get(pace);
-            while (!closed && users != null && !users.isEmpty() && busy(pace) < MOST_FOR_A_PACE) {
-                if (idle.size() > keptFrom(pace)) {
-                    lend(idle.pop(), users.remove());
+            while (!closed && users != null && !users.isEmpty()) {
+                User next = nextOf(users, pace);
+                if (next == null) {
+                    break;
+                } else if (idle.size() > keptFrom(pace)) {
+                    users.remove(next);
+                    lend(idle.pop(), next);
                 } else {
                     if (++unserved > dialling && dials.begin(busy(pace) == 0, loop.micros())) {
                         dial();
@@ -134,6 +150,18 @@ final class Connections {
                 }
             }
         }
+    }
+
+    /** Null if the pace has all the connections that it may. */
+    private @Nullable User nextOf(Deque<User> users, Call.Pace pace) {
+        if (pace == Call.Pace.RENEWAL && busy(pace) < MOST_FOR_RENEWALS) {
+            for (User user : users) {
+                if (user.goesFirst()) {
+                    return user;
+                }
+            }
+        }
+        return busy(pace) < MOST_FOR_A_PACE ? users.peek() : null;
     }
 
     /** A flood may hold every other connection for seconds, and the node may be too busy to take a new one. */

@@ -59,6 +59,11 @@ final class Lane implements Connections.User {
     }
 
     @Override
+    public boolean goesFirst() {
+        return pace == Call.Pace.RENEWAL && spacing.flights() == 0;
+    }
+
+    @Override
     public Future<?> use(Transport.Connection connection) {
         HttpRequest alone = (gathered.size() == 1 && batching != ClientOptions.Batching.ALWAYS)
                         || batching == ClientOptions.Batching.NEVER
