@@ -36,7 +36,8 @@ class LostCellTest extends ClientRig {
                 options -> options.withUrls(nodes.stream().map(FakeNode::url).toList()));
         int leases = sites * leasesAtEach;
         for (int number = 0; number < leases; number++) {
-            loop.await(client.reserve(query("q" + number + "@lost" + number % sites).withLeaseS(leaseS)));
+            loop.await(client.reserve(
+                    query("q" + number + "@lost" + number % sites).withLeaseS(leaseS)));
             loop.pass(leaseS * 1000L / 3 / leases);
         }
         List<Reservation> sound = new ArrayList<>();

@@ -20,6 +20,7 @@ import dev.tollgate.simulation.invariants.LeasesHonoured;
 import dev.tollgate.simulation.invariants.LoansCoverPromises;
 import dev.tollgate.simulation.invariants.ReadsAreFresh;
 import dev.tollgate.simulation.invariants.Violation;
+import dev.tollgate.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -172,6 +173,18 @@ class GroupsTest {
         regions.stage.runFor(0.3);
         assertThat(next(NONE, NONE).down()).containsOnlyKeys(members);
         assertThat(downOnceSiteIs("eu3", true)).containsOnlyKeys(members);
+    }
+
+    @Test
+    @KnownBug("NEW5462")
+    void theFirstRoundAfterASitesLossNamesEveryMemberThatNeedsIt() {
+        List<String> members = IntStream.range(0, 1200)
+                .mapToObj(
+                        number -> regions.admit(regions.pinned(AP, "ap3", 0.01).withLeaseS(60)))
+                .toList();
+        next(members, NONE);
+
+        assertThat(downOnceSiteIs("ap3", true).size()).isEqualTo(members.size());
     }
 
     @Test
