@@ -161,5 +161,6 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Cost that follows use: 300 sites, 24 cells and 10,000 tenants](cost-follows-use.md)
 - [Quiet loans: dead bands, the brink and tours](quiet-loans.md)
 - [Hubs: one crossing of a link for all cells](probe-hubs.md)
+- [Fans: four hops for a near query's proof](fans.md)
 - [Overlapping the forward, the probe and the commit](overlapping-the-commit.md)
 - [Measurements of the first release](first-release-figures.md)

@@ -40,7 +40,7 @@ Rounds 50 ms apart need 155 too. So a cleverer pace can shorten waits, but only 
 | **An agent in each cell probes for all leaders** | Chosen: `Hub`. |
 
 A leader sends the hub a survey of what it needs there. The hub's own leader does so every 16 ms, which begins a round, and others every 24 ms. Theirs wait up to 21 ms for a round.
-A round is cut into trails of three links, at first five. It answers only the surveys that came before it began, so every proof is still later than the query.
+A round is cut into trails of three links, at first five, and since feature level 6 into [fans](fans.md). It answers only the surveys that came before it began, so every proof is still later than the query.
 
 - The hub is at a replica's site. By my count it handles about 3,000 messages a second, which would fill most of a lone agent's one core.
 - A hub answers each survey once it is complete, and tells the others what it has after 20 ms, at first 40, so that one dead link does not lose the round for every cell.
