@@ -34,6 +34,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Nested tenants, and limits on runs](nested-tenants.md)
 - [Putting a tenant under a quota](joining-a-quota.md)
 - [Sharing by weight](weights.md)
+- [Shares as running sums](running-shares.md)
 - [Choosing copies](copies.md)
 - [Memory, GPUs and other named resources](named-resources.md)
 - [The solver](solver.md)
@@ -74,9 +75,11 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Outliving a region](lost-region.md)
 - [Failover and cold starts](failover.md)
 - [A follower that is ready to lead](ready-to-lead.md)
+- [Editing a topology of 18,000 tenants](large-edits.md)
 - [Replicas that are slow or nearly full, but not dead](sick-nodes.md)
 - [A leader on a starved machine](starved-leaders.md)
 - [Cold code](cold-code.md)
+- [Renewals in an overload](renewals-in-overload.md)
 - [Storing decisions for ever](storage.md)
 - [A packed log, and the history in segments](segments.md)
 - [Applying the log, and what the collector copies](applying.md)
@@ -141,6 +144,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Power loss and partitions on separate machines](power-loss.md)
 - [Five replicas and lapsing loans on 97 machines](real-machines.md)
 - [300 sites, 24 cells and 10,000 tenants on real machines](three-hundred-sites.md)
+- [The mix on real processes](the-mix-on-real-processes.md)
 - [Where the time goes at 300 sites](where-the-time-goes.md)
 - [The last checks of 0.6.0](last-checks.md)
 

@@ -172,6 +172,12 @@ public enum Capability {
      */
     PAID_PROMISES(FeatureLevel.SIX),
 
+    /** A node asks with one request which of many queries on spare have ended, where it read each by itself. */
+    JOINT_LEASE_CHECKS(FeatureLevel.SIX),
+
+    /** Reads and cancellations of queries, and claims and offers of spare, are sent in the packed form too. */
+    PACKED_CLAIMS(FeatureLevel.SIX),
+
     /** A version may hold back the admissions of tenants that the next one puts under a quota. */
     JOINING_TENANTS(FeatureLevel.SIX),
 
@@ -183,6 +189,12 @@ public enum Capability {
 
     /** Each replica notes in the archive which store it reads, so a restore can tell the original from a copy. */
     NOTED_READERS(FeatureLevel.SIX),
+
+    /** An admission says how much of its deadline the query had used. */
+    RECORDED_WAITS(FeatureLevel.SIX),
+
+    /** While the date is in doubt, a checkpoint keeps apart the counts that a correction may yet move. */
+    STORED_STRETCHES(FeatureLevel.SIX),
 
     /** A fence states what had been heard of its cell, and is refused if that has changed. */
     DATED_FENCES(FeatureLevel.SIX);

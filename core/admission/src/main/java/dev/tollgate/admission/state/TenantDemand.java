@@ -16,8 +16,15 @@ final class TenantDemand {
     /** The other cells' queries count as one tenant of this name. */
     private static final String OTHER_CELLS = "";
 
+    private static final int FEW_CHANGES = 16;
+
     private final Map<String, Long> byTenant = new HashMap<>();
     private long total;
+    /** The part of the total that is rigid work. It is no longer spare, but counts against its tenants' parts. */
+    private long rigid;
+
+    /** Most resources are seldom asked about. Their trees are dropped once keeping them has cost as much as making them anew. */
+    private long changesUnasked;
 
     // Each tree is made when it is first asked, and again after an edit of the topology.
     private @Nullable WantTree weighted;
@@ -31,6 +38,10 @@ final class TenantDemand {
     void add(String tenant, long amount) {
         total += amount;
         byTenant.merge(tenant, amount, (had, more) -> had + more == 0 ? null : had + more);
+        if (++changesUnasked > byTenant.size() + FEW_CHANGES) {
+            weighted = null;
+            lending = null;
+        }
         if (weighted != null) {
             weighted.addWanted(tenant, amount);
         }
@@ -39,8 +50,14 @@ final class TenantDemand {
         }
     }
 
+    void addRigid(String tenant, long amount) {
+        rigid += amount;
+        add(tenant, amount);
+    }
+
     /** What the tenant would get of that much spare whatever its rank, beyond what it wants already. */
     long fairPartLeft(String tenant, long spare, long wantedInAllCells, TenantTree tree) {
+        changesUnasked = 0;
         if (!tree.hasWeights()) {
             weighted = null;
             int rivals = 1 + byTenant.size() - (byTenant.containsKey(tenant) ? 1 : 0);
@@ -50,10 +67,10 @@ final class TenantDemand {
             weighted = wantsIn(tree);
             ofOtherCells = 0;
         }
-        long latest = Math.max(0, wantedInAllCells - total);
+        long latest = Math.max(0, wantedInAllCells - (total - rigid));
         weighted.addWanted(OTHER_CELLS, latest - ofOtherCells);
         ofOtherCells = latest;
-        return beyondWanted(tenant, weighted.partOf(tenant, spare));
+        return beyondWanted(tenant, weighted.partOf(tenant, spare + rigid));
     }
 
     /**
@@ -67,13 +84,13 @@ final class TenantDemand {
         Tenant entry = room.estate().tenants().of(tenant);
         if (latest.isEmpty()) {
             lending = null;
-            return 0;
+            return beyondWanted(tenant, 0);
         }
         WantTree wants = followPools(latest, room.estate().tenants());
         List<String> own =
                 room == room.live() ? List.of() : entry.poolsAt(site.resource().name());
         own.forEach(pool -> takeUp(wants, room.named(pool)));
-        double lent = wants.loanOf(tenant, spare);
+        double lent = wants.loanOf(tenant, spare + rigid);
         own.forEach(pool -> takeUp(wants, room.live().named(pool)));
         return beyondWanted(tenant, lent);
     }
@@ -111,7 +128,8 @@ final class TenantDemand {
         return wants;
     }
 
+    /** Negative if it wants more. */
     private long beyondWanted(String tenant, double part) {
-        return Math.max(0, (long) part - byTenant.getOrDefault(tenant, 0L));
+        return (long) part - byTenant.getOrDefault(tenant, 0L);
     }
 }
