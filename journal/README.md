@@ -144,6 +144,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Power loss and partitions on separate machines](power-loss.md)
 - [Five replicas and lapsing loans on 97 machines](real-machines.md)
 - [300 sites, 24 cells and 10,000 tenants on real machines](three-hundred-sites.md)
+- [The mix on real processes](the-mix-on-real-processes.md)
 - [Where the time goes at 300 sites](where-the-time-goes.md)
 - [The last checks of 0.6.0](last-checks.md)
 
@@ -164,5 +165,6 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [Cost that follows use: 300 sites, 24 cells and 10,000 tenants](cost-follows-use.md)
 - [Quiet loans: dead bands, the brink and tours](quiet-loans.md)
 - [Hubs: one crossing of a link for all cells](probe-hubs.md)
+- [Fans: four hops for a near query's proof](fans.md)
 - [Overlapping the forward, the probe and the commit](overlapping-the-commit.md)
 - [Measurements of the first release](first-release-figures.md)
