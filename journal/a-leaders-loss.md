@@ -45,7 +45,7 @@ Rounds that timed out meanwhile were sent again, and listed again. One of those 
 Now a listing holds only IDs and the packed bytes. Terms are checked by ID, at once. Placements are unpacked 1,000 in a sweep, and a lost site's links call for no second look.
 At 38 sites the applying threads of two successors then took 54 samples in 3 s, against 227, and the collector 93 against 350. Those profiles had samples 10 and 4 ms apart, so compare them with the compilers', which were 620 and 1,160.
 
-**It costs** a later `down` in a large cell: a second for each 10,000 leases. That is [NEW5270](bugs/bug-NEW5270-late-news-of-a-lost-site.md).
+**It costs** a later `down` in a large cell: a second for each 10,000 leases. That is [NEW5462](bugs/bug-NEW5462-a-round-leaves-members-out-of-down.md).
 A mask of sites on each lease would spare about two thirds of the unpacking. It was not built.
 
 ### 2. Slow queries held all of a client's connections

@@ -163,7 +163,11 @@ class GroupsTest {
 
     @Test
     void aLargeGroupIsLookedThroughOverSeveralSweepsAndNobodyHearsOfAFalseRecovery() {
-        List<String> members = largeGroup();
+        List<String> members = IntStream.range(0, 1200)
+                .mapToObj(
+                        number -> regions.admit(regions.pinned(AP, "ap3", 0.01).withLeaseS(60)))
+                .toList();
+        next(members, NONE);
 
         assertThat(downOnceSiteIs("ap3", true)).isNotEmpty().hasSizeLessThan(members.size());
         regions.stage.runFor(0.3);
@@ -172,20 +176,15 @@ class GroupsTest {
     }
 
     @Test
-    @KnownBug("NEW5270")
-    void everyMemberOfALargeGroupHearsAtOnce() {
-        List<String> members = largeGroup();
-
-        assertThat(downOnceSiteIs("ap3", true).size()).isEqualTo(members.size());
-    }
-
-    private List<String> largeGroup() {
+    @KnownBug("NEW5462")
+    void theFirstRoundAfterASitesLossNamesEveryMemberThatNeedsIt() {
         List<String> members = IntStream.range(0, 1200)
                 .mapToObj(
                         number -> regions.admit(regions.pinned(AP, "ap3", 0.01).withLeaseS(60)))
                 .toList();
         next(members, NONE);
-        return members;
+
+        assertThat(downOnceSiteIs("ap3", true).size()).isEqualTo(members.size());
     }
 
     @Test
