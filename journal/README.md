@@ -156,6 +156,7 @@ Each bug has a file in [bugs/](bugs/). [The known issues](../docs/known-issues.m
 - [The bottleneck, as it moved](bottlenecks.md)
 - [Planning ahead of the leader](planning-ahead.md)
 - [A leader that only checks and books](lean-leader.md)
+- [What the mix costs a leader](the-mix.md)
 - [Single requests and the Java client](hand-offs.md)
 - [What limits one cell's rate](one-cells-rate.md)
 - [Pinning a long lease while it is booked](early-pins.md)
