@@ -25,7 +25,7 @@ Waits count as normal from the first of two whole seconds with a p99 under 600 m
 | **the look for struck leases is spread out** | **4, 5, 4** | |
 
 So at 38 sites the changes together gain about a second. The runs are too few and too uneven to give each change's gain in seconds. The sections below say what each did to the thing that it aimed at.
-The slow machine's 11 and 12 s have the shape of the runs at full size. There the cell's traffic was about 85% of what the machine could do, and not 70%. [At full size](where-the-time-goes.md#a-leaders-loss) the last change matters most.
+The slow machine's 11 and 12 s have the shape of the runs at full size. There the cell's traffic was about 85% of what the machine could do, and not 70%. **[At full size](where-the-time-goes.md#a-leaders-loss) the target is still missed by far.**
 
 The election starts 1.1 s after a loss, and the winner leads 0.3 to 0.5 s later. What came next had five causes.
 

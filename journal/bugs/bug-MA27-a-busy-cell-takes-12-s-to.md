@@ -8,8 +8,8 @@ At 70% of the peak, waits are normal only after 5 to 14 s, with 33,000 answers o
 
 **Where it was admitted.** `README.md`, `docs/performance.md`, `journal/ready-to-lead.md`, `journal/where-the-time-goes.md`, `journal/overload.md`, `journal/cold-code.md`
 
-**The code.** Code not traced. `runtime/server/src/main/java/dev/tollgate/server/routing/Throttle.java`, and a successor's cold code.
+**Traced** in [a leader's loss](../a-leaders-loss.md), which removed five causes. At 38 sites a loss now takes 4 to 5 s, and a hand-over about 2. At 300 sites [it still takes over 15 s](../where-the-time-goes.md#a-leaders-loss), since the successor's machine is full.
 
 **It takes** an ordinary fault.
 
-**A cure to try.** Trace one move under load first. Then try the early answer to batches in MA28.
+**A cure to try.** Compile a leader's Raft and socket code on followers before it is needed, and take the clients' traffic off the agent beside a new leader.
