@@ -170,7 +170,7 @@ But clients saw next to no decision for 3 s more. The 3,117 slowest queries, abo
 
 Since then, such a query is not planned again while its site stays silent, and is looked at when the site will count as down, and not up to half a second later.
 In the stand-in at `slow=2`, twice each in turn on a busy machine, the p99 of queries sent at the loss fell from 3.96 and 4.03 s to 3.74 and 3.88. Their median rose from 2.7 and 2.8 s to 2.9, and I do not know why.
-Second plans hardly queue there, so I hoped that real machines would gain more. They did not: [the next loss](where-the-time-goes.md#the-last-runs) took 18 s.
+Second plans hardly queue there, so I hoped that real machines would gain more. They did not: [the next loss](where-the-time-goes.md#the-runs-before-the-mix) took 18 s.
 
 The next thing to try is to answer a batch early, with 202 for the queries that are kept for a silent site. It changes what a batch's caller may see.
 

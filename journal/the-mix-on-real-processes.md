@@ -26,6 +26,8 @@ Before the running shares, the mix got about one decision a second on four cores
 **The plain rate is lower in the later rows, and I do not know whether that is the machine or the code.** Part of the better ratio comes from it: the mix's own rate rose by a quarter.
 A last trial ran 6ec769ab and 79b8adf0 on one machine to find out. It gave 14,773 and 23,921 plain, and 6,119 mixed at 79b8adf0, but the host held the cores back for 270 to 370 s in each run, against 1 to 46 s in the others. So it shows nothing.
 
+A later one had a quiet host. In turn, b067fadb made 41,437, 44,339 and 45,523 plain decisions a second, and d2cf2bc0 made 42,773, 44,753 and 39,375. The last run had the busiest host. So the plain rate is the same, within what runs differ.
+
 ## Where the CPU goes
 
 async-profiler ran in every process for 8 s, once for each column. The later mixed column is of a merge shortly before 0ab6f34f.

@@ -14,7 +14,98 @@ The last run asks two things that the stand-in did not show. Which refusals are 
 With [the mix](the-mix.md), three more. At what rate does the estate still decide every query, and what gives way first beyond it? Do the cures that [three cells showed](a-leaders-loss.md) for a leader's loss hold when 23 other cells borrow from the lost one? And do all four promises hold through that loss?
 Three cells cannot say: loans, probes and claims on spare all grow with the number of cells and sites.
 
-## The last runs
+## With the mix, and after the work on it
+
+Each column is **one run,** by the [same method](#method), but with six cores for each load. I, J and K shared machines, on fresh processes. So did L and M, whose hosts were quieter.
+I, J and K are of a087a493, merged with the other work of that hour. The load had G1, but in J it had ZGC. L is of 3c607b5f, and M of 3eb2681b: neither has the spread-out look for struck leases, nor the new option of the collector.
+
+| | G: before | I: plain | J: the mix | M: the mix | the limit |
+| --- | --- | --- | --- | --- | --- |
+| offered a second, without replacements | 100,000 | 100,000 | 20,000 | 40,000 | |
+| **decided a second** | 100,004 | **99,678** | **20,720** | 34,193 | all |
+| queries with no decision; leases lost; violations | 0; 0; 0 | 0; 0; 0 | 1; 0; 0 | 244,103; 0; 0 | |
+| typical wait, ms: the median cell, 90% of cells, the last | 98; 142; 273 | 95; 201; 510 | 332; 585; 750 | 1,276; 9,511; 11,682 | 12 |
+| slowest 1%, ms: the same | 365; 744; 2,597 | 438; 647; 7,733 | 1,726; 5,784; 9,298 | 15,708; 27,623; 35,488 | 194 |
+| cells with a p99 under 500 ms | 18 | **19** | **0** | 0 | 24 |
+| the load's own lateness: the median cell's p99, ms | about 150 | 61 | 7 | | |
+| % stolen from leaders' and followers' machines | 6, 7 | 8, 15 | 9, 16 | 2, 5 | |
+
+**Every target at full size is missed.** Plain traffic is no quicker than before, on hosts that stole twice as much from the followers. The mix was not tried at full size before this work, since one cell then decided about one query a second.
+
+### Plain
+
+| I, at the leader, up to s | % of decisions | planning, ms | securing, ms | committing, ms |
+| --- | --- | --- | --- | --- |
+| 0.025 | 4.40 | 4 | 9 | 8 |
+| 0.05 | 29.86 | 6 | 21 | 10 |
+| 0.1 | 20.60 | 12 | 39 | 18 |
+| 0.15 | 6.91 | 21 | 74 | 29 |
+| 0.2 | 6.90 | 18 | 137 | 23 |
+| 0.3 | 22.84 | 15 | 202 | 20 |
+| 0.4 | 4.37 | 52 | 236 | 51 |
+| 0.5 | 1.78 | 113 | 240 | 93 |
+| 1.0 | 2.05 | 234 | 274 | 146 |
+| 2.5 | 0.29 | 719 | 305 | 256 |
+
+| % of a machine, mean: I, and then J | computing | kernel and network | stolen | idle | busiest's idle |
+| --- | --- | --- | --- | --- | --- |
+| leaders | 32, 35 | 22, 26 | 8, 9 | 37, 30 | 17, 16 |
+| followers | 17, 21 | 14, 19 | 15, 16 | 54, 43 | 15, 8 |
+| lone agents | 13, 34 | 18, 35 | 7, 16 | 63, **16** | 12, **0** |
+| loads | 21, 15 | 13, 13 | 10, 12 | 55, 60 | 22, 30 |
+
+| ms of CPU a second: I, and then J | leaders | followers | lone agents |
+| --- | --- | --- | --- |
+| leader and planners | 671, 540 | | |
+| collector | 133, 115 | 73, 34 | |
+| HTTP and mesh | 504, 498 | 57, 58 | |
+| Raft, applying and history | 576, 465 | 492, 387 | |
+| the agent's process | 223, 570 | 553, 972 | 126, 315 |
+
+No disk or link was near its limit.
+
+**Why the last were last.** The two worst cells, at 7.7 and 2.4 s, had leads that moved off a machine short of CPU, one in the timed part and one as the load began. The next three, at 536 to 647 ms, had leaders whose machines were 23 to 30% idle.
+7,647 queries were `unreachable`. Nearly all needed one site, whose agent of one core did not answer for a while in the warm-up.
+
+**What stands in the way of 45 ms.** Two in five queries need another zone, so the median is one of the slowest near queries, and those meet a pause or a stolen core. A leader stops for 35 ms about every 1.3 s, and the load for 63 ms every 1.6 s.
+[Fans](fans.md) did not show here: securing takes what it took in G. In L, at 70,000 a second on quieter hosts, the median cell had 54 ms and a p99 of 302, where H had 77 and 334. In K it had 85 and 451.
+
+### With the mix
+
+| J, at the leader, up to s | % of decisions | planning, ms | securing, ms | committing, ms |
+| --- | --- | --- | --- | --- |
+| 0.05 | 7.05 | 5 | 24 | 10 |
+| 0.1 | 12.88 | 8 | 50 | 15 |
+| 0.2 | 14.50 | 15 | 107 | 24 |
+| 0.3 | 12.07 | 20 | 199 | 30 |
+| 0.5 | 21.21 | 26 | 332 | 38 |
+| 1.0 | 25.14 | 47 | 592 | 53 |
+| 2.5 | 6.42 | 174 | 1,032 | 86 |
+| 10.0 | 0.72 | 1,557 | 1,564 | 144 |
+
+Queries wait for probes, and probes for agents. **The lone agents are full at a fifth of the target,** and hardly less so than at two fifths, so most of their cost is for each message and not for each query.
+Every node that holders call sends claims to every site. That is [NEW5274](bugs/bug-NEW5274-claims-on-spare-swamp-small-agents.md). Neither [the stand-in](the-mix.md), which has no agents' work, nor three cells showed it.
+
+Behind that stands the leader's machine. On three cells, 9,000 mixed queries a second gave p99s of 0.7 and 0.8 s in the cells that got 1,600 and 3,200. The one that got 4,500 fell behind, with its machine 17% idle. The target's busiest cell gets 6,400.
+
+### A leader's loss
+
+At 70,000 plain queries a second, the first sites of three busy cells were stopped in turn, 18 s apart, with SIGSTOP. The audits were given those outages, and found **all four promises kept** in all 24 cells. No lease was lost.
+
+| seconds until the p99 is under 600 ms | H: before | L | K |
+| --- | --- | --- | --- |
+| the cell with 4,500 a second | 18 | 12 | **16** |
+| 4,100 a second | | not within 17; 3,092 got no decision | **not within 17;** 31 got none |
+| 4,000 a second | | 10 | 2, but that site did not lead |
+| the successor's longest pause, ms, in the first row's cell | | 184 | 79 |
+| its collector's CPU in 10 s, s | | 4.0 | 2.3 |
+| stolen from its machine meanwhile, s | | 0.8 | 7.8 |
+
+[Five causes](a-leaders-loss.md) were removed, and **the time is no shorter.** In K the successor led after 1.7 s, decided next to nothing until 3 s, and then about 5,800 a second against 4,400 that came in.
+Its machine was 7% idle. The compilers took a core throughout, the host took most of another, and its thread waited for a core nearly as long as it ran. At that ratio, 3.5 s without decisions take 11 s to make up, whatever the throttles do.
+So the target needs a successor that is warm, or a machine with room: at 38 sites, where a successor reaches 14,000 a second, the same loss takes 4 to 5 s.
+
+## The runs before the mix
 
 Both are of db2e5b9b, **once each,** by the [same method](#method), and H followed G on the same processes. Its speed paths are F's, so G against F shows how much one run differs from the next.
 
