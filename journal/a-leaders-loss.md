@@ -67,7 +67,7 @@ In `BatchingTest`, with TLS and half of the queries taking 3 s, the others now w
 
 A node may keep a second of the cell's answers open. In an election there are none, so it refused queries and completions, and their callers stayed away for a second, just when the new leader could have served them.
 A node whose cell was calm and then falls silent now keeps three seconds of its usual traffic, for five seconds. In `LostSiteThroughThrottlesTest`, no query gets 429 for an outage of 1.7 s, where about 3,300 did.
-At 3,800 a second on real machines, 429s fell from 4,800 to under 20 a second. At 5,300 some 2,300 remain, most of them from the leader.
+At 3,800 a second on real machines, 429s fell from 4,800 in all to under 20 in any second. At 5,300 some 2,300 remain, most of them from the leader.
 
 ### 4. Other cells went on talking to a leader that had stopped
 
@@ -80,7 +80,7 @@ That took 8% of its thread. All but the first 10,000 now wait for 4 s.
 ## Wrong guesses
 
 - **That cold code was most of it.** In a successor's first 5 s, 69% of the leader's samples were already in optimized code. The compilers do take 1.1 to 1.6 cores for 5 s or more, which hurts on a full machine.
-- **That the compiler's speculation was the cause of that.** `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` left the compilers' time as it was: 11.4 s against 11.7 on the same machine. About 200 methods are thrown away, and 1,400 are compiled for the first time, a fifth of them Ratis's.
+- **That the compiler's speculation was the cause of that.** `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` left the compilers' time as it was: 11.4 s against 11.7 on the same machine. About 200 methods are thrown away, and 1,400 go through the quick compiler, a fifth of them Ratis's.
 - **That the load generator was innocent.** With its young generation fixed at 6 GB it paused for 500 ms every 25 s, which is 2% of the time, and so set the p99 of busy cells. With ZGC it used over four cores under a backlog, and was the limit in the fourth row's 8 s.
 
 ## What stands in the way
