@@ -1,5 +1,6 @@
 package dev.tollgate.simulation.invariants;
 
+import dev.tollgate.ledger.Outcome;
 import dev.tollgate.model.Estate;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -57,6 +58,11 @@ final class Differences {
             return inArrays(left.toArray(), right.toArray());
         } else if (one == null || other == null || one.getClass() != other.getClass()) {
             return both(one, other);
+        } else if (one instanceof Outcome.Member left && other instanceof Outcome.Member right) {
+            // Either may hold its placement packed.
+            return find(
+                    List.of(left.id(), left.placement().get()),
+                    List.of(right.id(), right.placement().get()));
         } else if (one.getClass().isArray()) {
             return inArrays(one, other);
         } else if (!one.getClass().getName().startsWith("dev.tollgate") || one instanceof Enum) {

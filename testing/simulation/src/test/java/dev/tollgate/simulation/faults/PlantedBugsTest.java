@@ -268,12 +268,17 @@ class PlantedBugsTest {
         }));
     }
 
+    /** In some seeds an earlier trial renews leases too, and rightly fails first. Without the bug, those seeds must pass. */
     @Test
     void aLeaseThatIsNotRenewed() {
-        assertCaughtIn(
-                Simulation::silencing,
-                LeasesOutliveASilence.class,
-                inEntries(entry -> entry instanceof Entry.Renew renew ? new Entry.Read(renew.id()) : entry));
+        Tampering bug = inEntries(entry -> entry instanceof Entry.Renew renew ? new Entry.Read(renew.id()) : entry);
+        long seed = LongStream.rangeClosed(1, 20)
+                .filter(each -> catches(Simulation.silencing(each), LeasesOutliveASilence.class, bug))
+                .findFirst()
+                .orElseThrow();
+
+        LongStream.rangeClosed(1, seed)
+                .forEach(each -> Simulation.silencing(each).run(null));
     }
 
     @Test
