@@ -11,3 +11,5 @@ On 0.6.0, `tollgate faults starved-leader` lost 100 of 300 healthy leases, on 12
 **What is left.** With those cures the same run still lost 200 leases. A leader on a quarter of a core committed nothing for 10 s, while its optimizing compiler had a third of that. [The entry](../renewals-in-overload.md) has every run, and a guess at the cause.
 
 To repeat it, on four cores: `TOLLGATE_JAVA_OPTIONS=-XX:ActiveProcessorCount=12 bin/tollgate faults starved-leader`.
+
+After the speed work, one run on four cores also failed without that option: no other replica took the lead. Four more scenarios and CI shared the machine. With three scenarios beside it, that code and the code before it each passed once, and handed over after 8.2 and 8.5 s.
